@@ -1,4 +1,4 @@
-# Behind hundreds of gateways, transactions on two hot keys collapse to zero (open)
+# Behind hundreds of gateways, transactions on two hot keys collapse to zero
 
 **Found by** a model-made test of what [hot-transactions-collapse](hot-transactions-collapse.md) left.
 
@@ -8,10 +8,9 @@ Most of the rest got `NOTAPPLIED` for a locked key. Service returned when the lo
 **Cause,** from reading the code, and not traced. Each gateway lets two transactions at a key, so the leader's queue can hold 512, which is about four seconds of work. The leader serves the oldest first (`replica/locked.go`),
 which is the one with no time left. All processes shared four cores, and some hundreds of errors named a leader that did not answer, so a lack of processors may add to it.
 
-**Fix.** None. Only the leader sees the whole queue, so it would have to refuse a transaction that holds no lock yet and would get this one too late.
+**Fix.** [Trains](../trains.md). A gateway has one place in a key's queue, and holds no lock until its turn is near. All its transactions on that key then go together,
+so the longer the queue, the more each turn serves.
 
-**What else was tried.** Nothing.
+**Cost.** Each transaction waits for one turn of every other busy gateway.
 
-**Cost.** Such keys need one hash tag.
-
-**Test.** `test/faults/hot_transactions_many_gateways.py`, which is expected to fail.
+**Test.** `test/faults/hot_transactions_many_gateways.py`, and `TestTicketsEndRefusals` in the simulation.

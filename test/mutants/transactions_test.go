@@ -10,6 +10,7 @@ const (
 	upset           = "TestUpsetTransactionsStayWhole"
 	miscounted      = "no order explains what connections have counted"
 	refusals        = "trains do not take turns"
+	twoPhase        = "TestTwoPhaseCommitsMeetTrains"
 
 	counts, settled, tickets = "TestOneOrderExplainsAllCounts", "TestATrainThatItsShardsSettleKeepsItsOrder", "TestTicketsEndRefusals"
 
@@ -89,7 +90,7 @@ var transactionMutants = []struct {
 	{"a frozen try that is recalled", settled, miscounted, []edit{
 		{rulesFile, "!txn.Prepared() || txn.Frozen", "!txn.Prepared()"},
 	}},
-	{"a shard that has said 'never', and still takes the try", counts, miscounted, []edit{
+	{"a shard that has said 'never', and still takes the try", settled, miscounted, []edit{
 		{rulesFile, "(shard == s.Home || s.Kind == wire.Try)", "shard == s.Home"},
 	}},
 	{"a home that aborts a try without asking", upset, notSerializable, []edit{
@@ -100,13 +101,13 @@ var transactionMutants = []struct {
 	}},
 
 	// Deciding.
-	{"a decision for a transaction that was aborted", "", notSerializable, []edit{
+	{"a decision for a transaction that was aborted", twoPhase, notSerializable, []edit{
 		{rulesFile, "if !txn.Prepared() {\n\t\t\treturn Ruling{Outcome: wire.StepAborted}", "if !txn.Prepared() {\n\t\t\treturn Ruling{Outcome: wire.StepDone}"},
 	}},
-	{"releasing after a decision that got no answer", upset, notSerializable, []edit{
+	{"releasing after a decision that got no answer", twoPhase, notSerializable, []edit{
 		{twoPhaseFile, "a.refused(home.shard, r.Err) // and", "a.end()\na.refused(home.shard, r.Err) // and"},
 	}},
-	{"NOTAPPLIED for a decision that got no answer", upset, notSerializable, []edit{
+	{"NOTAPPLIED for a decision that got no answer", twoPhase, notSerializable, []edit{
 		{twoPhaseFile, "a.refused(home.shard, r.Err) // and", "a.fail(asNotApplied(r.Err)) // and"},
 	}},
 	{"deciding for a caller that has left", "", notSerializable, []edit{

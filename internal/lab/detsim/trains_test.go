@@ -18,7 +18,7 @@ func onManyShards(t *testing.T, count uint64, play func(*testing.T, *world)) {
 	for seed := range seeds(count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			inFleet(t, seed, 7, 1, 24, func(w *world) {
+			inFleet(t, seed, 7, 1, 64, func(w *world) {
 				w.setup.profile, w.setup.copyTime = scripted, 100*time.Millisecond
 				w.foundAndSettle()
 				w.startTraffic()
@@ -60,7 +60,7 @@ func (c *counting) sendOnce(g *gateway, counts ...check.Count) {
 	g.process.post(func() { c.run(g.coordinator.NewStream(), batch, func() {}) })
 }
 
-// A pipeline reads many counters and adds to two. One of its reads is held back, and so are its recalls, while the shards may settle it.
+// A pipeline reads many counters and adds to two. One of its reads or tries is held back, and so are its recalls, while the shards may settle it.
 // Another connection meanwhile reads what it has added to, and adds to what it has read.
 func TestATrainThatItsShardsSettleKeepsItsOrder(t *testing.T) {
 	onManyShards(t, 20, func(_ *testing.T, w *world) {
@@ -82,6 +82,7 @@ func TestATrainThatItsShardsSettleKeepsItsOrder(t *testing.T) {
 				}
 				takesBack := func(q wire.Request) bool { return isStep(q.Body, wire.Recall) || isStep(q.Body, wire.Release) }
 				holdFor(100*time.Millisecond, request(func(q wire.Request) bool { return isStep(q.Body, wire.Try) }))
+				holdFor(pick(w, 0, 0, time.Second), request(func(q wire.Request) bool { return q.Shard == shards[13] && isStep(q.Body, wire.Try) }))
 				read := []byte(pick(w, "_read", "_peek"))
 				holdFor(2*time.Second, request(func(q wire.Request) bool {
 					return (q.Shard == shards[0] && bytes.Contains(q.Body, read)) || (q.Shard == shards[12] && takesBack(q))
@@ -121,11 +122,8 @@ func TestTicketsEndRefusals(t *testing.T) {
 			c := &counting{world: w, prefix: "hot", keys: 4, adds: 1, longer: 0.9}
 			var all []*txn.Coordinator
 			for i := range 8 {
-				g := w.gateways[i%gateways]
-				w.awaitGateway(g)
-				backend := coordinated{g.router, g.process}
-				all = append(all, txn.New(backend, txn.Options{Session: uint64(1 + i), Now: g.process.clocks, After: backend.after}))
-				c.keepSending(g.process, all[i].NewStream(), nil, false)
+				all = append(all, w.addCoordinator(i, hold))
+				c.keepSending(w.gateways[i%gateways].process, all[i].NewStream(), nil, false)
 			}
 			w.pass(3 * time.Second)
 			c.stopped = true
@@ -136,4 +134,54 @@ func TestTicketsEndRefusals(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The near gateway commits in two phases, as one of the last release does, and the far one sends trains.
+func TestTwoPhaseCommitsMeetTrains(t *testing.T) {
+	acrossShards(t, 160, func(_ *testing.T, w *world) {
+		w.cross.twoPhase = w.gateways[0]
+		w.bootGateway(w.gateways[0])
+		for range 4 {
+			w.tell((*stage).upsetTransactions)
+		}
+		w.tell((*stage).countTogether)
+	})
+}
+
+// Orders on two hot keys come through 256 coordinators at random. One turn for each takes longer than the hold, so
+// some must fail, but not most.
+func TestHundredsOfGatewaysServeAHotKey(t *testing.T) {
+	onManyShards(t, 2, func(t *testing.T, w *world) {
+		w.tell(func(s *stage) {
+			s.rest()
+			c := &counting{world: w, prefix: "order"}
+			keys, _ := c.countersApart(2)
+			var all []*txn.Coordinator
+			for i := range 256 {
+				all = append(all, w.addCoordinator(i, time.Second))
+			}
+			for user := range 3000 {
+				order := &check.Counting{Outcome: check.Unknown, Start: w.now, Counts: []check.Count{{Key: 100 + user, Adds: true}, {Key: keys[0], Adds: true}, {Key: keys[1], Adds: true}}}
+				through := w.rand.IntN(len(all))
+				c.history = append(c.history, order)
+				w.gateways[through%gateways].process.post(func() { c.run(all[through].NewStream(), []*check.Counting{order}, func() {}) })
+				w.pass(2 * time.Millisecond)
+			}
+			w.pass(hold)
+			if err := check.Counters(c.history); err != nil {
+				fail(miscounted, "%v", err)
+			}
+			if failed := slices.DeleteFunc(c.history, func(order *check.Counting) bool { return order.Outcome == check.Done }); len(failed) > 1500 {
+				t.Errorf("%d orders have failed, and one gateway has %+v", len(failed), all[0].Counts())
+			}
+		})
+	})
+}
+
+// addCoordinator returns one more, on a gateway's router.
+func (w *world) addCoordinator(number int, hold time.Duration) *txn.Coordinator {
+	g := w.gateways[number%gateways]
+	w.awaitGateway(g)
+	backend := coordinated{g.router, g.process}
+	return txn.New(backend, txn.Options{Session: uint64(1 + number), Now: g.process.clocks, After: backend.after, Hold: hold})
 }
