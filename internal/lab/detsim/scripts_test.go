@@ -169,3 +169,30 @@ func TestScriptsOnLargeAndUndeclaredKeysTakeEffectInOneOrder(t *testing.T) {
 		g.checkLog()
 	})
 }
+
+// Each script's fetch meets the last one's locks, which a hint has ended in an entry that nothing else waits for.
+func TestScriptsInTurnOnTheSameKeysWaitForNoTick(t *testing.T) {
+	inFleet(t, 1, 7, 1, 4, func(w *world) {
+		w.setup.profile, w.setup.networkDelay, w.setup.syncTime = scripted, 100*time.Microsecond, 100*time.Microsecond
+		w.foundAndSettle()
+		w.startTraffic()
+		w.traffic.resting = true
+		w.awaitAnswers()
+		g, left := w.gateways[0], 100
+		w.awaitGateway(g)
+		const script = "for _, key in ipairs(KEYS) do redis.call('RPUSH', key, string.rep('~', 100)) end"
+		request, stream := txn.Request{Proto: resp.RESP2, Commands: []command.Args{command.Words("EVAL", script, "4", "a", "b", "c", "d")}}, g.coordinator.NewStream()
+		var next func()
+		next = func() {
+			stream.Run([]txn.Request{request}, func([]txn.Result) {
+				if left--; left > 0 {
+					next()
+				}
+			})
+		}
+		g.process.post(next)
+		if !w.await(3500*time.Millisecond, func() bool { return left == 0 }) {
+			t.Errorf("%d scripts are left", left)
+		}
+	})
+}

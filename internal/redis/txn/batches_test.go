@@ -127,3 +127,20 @@ func TestALoopOverUndeclaredKeysOfManyTagsTakesFewRounds(t *testing.T) {
 		}
 	})
 }
+
+func TestAScriptWhoseTagsShareAShardSpoilsNoTrain(t *testing.T) {
+	asGatewayAndClient(t, func(w *world) {
+		var group sync.WaitGroup
+		for caller := range 10 {
+			group.Go(func() {
+				for i := range 20 {
+					id := fmt.Sprint(caller, "-", i)
+					w.value(one("eval", placeOrder, "2", "outbox", "order"+id, id))
+				}
+			})
+		}
+		if group.Wait(); w.Counts().Conflicts > 2 { // one may be on its way before there is a train
+			w.Errorf("%+v", w.Counts())
+		}
+	})
+}

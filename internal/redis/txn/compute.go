@@ -320,3 +320,14 @@ func distinct(rows [][]byte) [][]byte {
 	slices.SortFunc(rows, bytes.Compare)
 	return slices.CompactFunc(rows, bytes.Equal)
 }
+
+// meetsComputed reports whether a job of one shard would change a key under a computed train of this process, which would then begin again.
+func (j *job) meetsComputed() bool {
+	if !j.write {
+		return false
+	}
+	y, keys := &j.stream.c.yard, j.load().keys
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	return slices.ContainsFunc(keys, func(key uint64) bool { return y.last[key] != nil && y.last[key].computed })
+}

@@ -159,4 +159,5 @@ func (l *Leader) finishReadAtEnd(q *request, call *eval.Call, reply []byte) {
 	}
 	l.shard.logPanic(call)
 	l.answerOnceSaved(q, reply, l.End())
+	l.shard.group.Touch() // an entry of hints is now waited for
 }
