@@ -9,7 +9,8 @@ That is right where bytes are the cost. In this seed a snapshot takes up to 15 s
 
 **Fix.** None. It could leave alone a member whose rate of replay will bring it there in time.
 
-**What else was tried.** Nothing.
+**What else was tried.** Half a second of the log first, and a snapshot only if that rate would need over half of the time left ([patch](replay-given-up-for-a-slow-copy.patch)). It was not kept.
+`writers_outrun_the_last_voter.py` then lost writes in one run of three. And seed 41 at `a8d7a72a` still parked: with checkpoints of 256 bytes the spool had a run for every entry or two, and a leader reads one run at a time, at 20 ms each.
 
 **Cost.** None.
 
