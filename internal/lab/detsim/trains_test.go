@@ -81,8 +81,8 @@ func TestATrainThatItsShardsSettleKeepsItsOrder(t *testing.T) {
 					return func(f *wire.Frame) bool { return slices.ContainsFunc(f.Requests, match) }
 				}
 				takesBack := func(q wire.Request) bool { return isStep(q.Body, wire.Recall) || isStep(q.Body, wire.Release) }
-				holdFor(100*time.Millisecond, request(func(q wire.Request) bool { return isStep(q.Body, wire.Try) }))
 				holdFor(pick(w, 0, 0, time.Second), request(func(q wire.Request) bool { return q.Shard == shards[13] && isStep(q.Body, wire.Try) }))
+				holdFor(100*time.Millisecond, request(func(q wire.Request) bool { return isStep(q.Body, wire.Try) }))
 				read := []byte(pick(w, "_read", "_peek"))
 				holdFor(2*time.Second, request(func(q wire.Request) bool {
 					return (q.Shard == shards[0] && bytes.Contains(q.Body, read)) || (q.Shard == shards[12] && takesBack(q))

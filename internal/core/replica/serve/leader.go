@@ -81,7 +81,7 @@ func (l *Leader) Tick(lazy bool) {
 		l.locked.stir()
 		l.shard.group.Touch()
 	}
-	if lazy && l.hinted > 0 {
+	if l.hinted > 0 && (lazy || l.office.HandingOver()) {
 		l.hinted = 0
 		l.shard.group.Touch()
 	}
