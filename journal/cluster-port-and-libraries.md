@@ -23,3 +23,11 @@ None needed a command or a piece of Lua beyond blocking, pub/sub, streams and un
 It got `NOTAPPLIED` for a locked key in one run of two. Since trains and the batching of scripts it has passed in every run, at 40 to 50% of the pace of a tagged queue.
 
 Sidekiq 6.4, ActionCable 6.1 and channels_redis 4.0 are Debian's, since no later ones could be installed.
+
+## A gap that stays
+
+In one run of seven, Channels' pub/sub layer missed a message in its first round, before any reclamation. It sends `SUBSCRIBE` and goes on without reading the confirmation, which is the likely cause.
+A `PUBLISH` sent on another connection straight after such a `SUBSCRIBE` found no subscriber 15 times in 100 here, and never in Valkey. After the confirmation, or after one write in between, it always found one.
+
+A gateway could hold a `PUBLISH` behind its own pending subscriptions to that channel. But here the one that matters waits unread behind another.
+To hold every `PUBLISH` behind all of them would let one absent shard stall every channel. Neither was built.

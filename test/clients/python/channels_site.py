@@ -49,10 +49,10 @@ async def open_browser():
     return browser
 
 
-async def await_kitchen():
-    """Pub/sub keeps nothing for a worker that has yet to subscribe."""
+async def await_subscriptions():
+    """Pub/sub keeps nothing for those who have yet to subscribe, and the layer does not wait for a confirmation."""
     async with redis.asyncio.from_url(os.environ["REDIS_URL"]) as kv, asyncio.timeout(PATIENCE):
-        while (await kv.pubsub_numsub("kitchen"))[0][1] == 0:
+        while not all(count for _, count in await kv.pubsub_numsub("kitchen", "asgi__group__orders")):
             await asyncio.sleep(0.1)
 
 
@@ -64,7 +64,7 @@ async def order(browsers, n):
 
 if __name__ == "__main__":
     with worker("django-admin", "runworker", "kitchen"), asyncio.Runner() as loop:
-        if "PubSub" in os.environ["LAYER"]:
-            loop.run(await_kitchen())
         browsers = [loop.run(open_browser()) for _ in range(2)]
+        if "PubSub" in os.environ["LAYER"]:
+            loop.run(await_subscriptions())
         rounds(lambda n: loop.run(order(browsers, n)))
