@@ -26,7 +26,7 @@ Sidekiq 6.4, ActionCable 6.1 and channels_redis 4.0 are Debian's, since no later
 
 ## A gap that stays
 
-In one run of seven, Channels' pub/sub layer missed a message in its first round, before any reclamation. It sends `SUBSCRIBE` and goes on without reading the confirmation, which is the likely cause.
+In one run of six, Channels' pub/sub layer missed a message in its first round, before any reclamation. It sends `SUBSCRIBE` and goes on without reading the confirmation, which is the likely cause.
 A `PUBLISH` sent on another connection straight after such a `SUBSCRIBE` found no subscriber 15 times in 100 here, and never in Valkey. After the confirmation, or after one write in between, it always found one.
 
 A gateway could hold a `PUBLISH` behind its own pending subscriptions to that channel. But here the one that matters waits unread behind another.
