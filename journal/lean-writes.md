@@ -41,3 +41,11 @@ On real nodes it took an operation from 74 allocations to 33, and from 564 to 48
 **What is left** is cache misses. No function takes over 7% of the benchmark, and each first touch of a replica, its members or its sessions shows in the profile.
 
 **Idle upkeep** of 500 replicas is about 1.5 ms a second, spread over six walks, of the 17 ms that an idle node took in one run. Pings and wake-ups are most of the rest, and asking the metadata service eight times a second is over a fifth.
+
+## Where it stands
+
+With the commit's frame back, a write takes 31 allocations, and 4.56 or 5.96 frames. That is five times the roofline's allocations, and 1.3 to 1.5 times its frames.
+At `2959cda7`, with teams and ticks, three rounds of `bench/yardstick` on twelve nodes gave 0.662, 0.632, 0.684 of the CPU of `ce999f9`, on a crowded host.
+
+The peak did not move. In three runs each of `bench/compare` on a quiet machine, `f468f6b` reached 96 to 102 thousand a second, and `3db85ab` 93 to 102. With 256 connections they made 48 to 51, and 53 to 60.
+At the peak the gateway took four to six cores and each node about one, so the gateway is probably the limit. The log's write is about 11% of a lightly loaded node, over half of it in the kernel's submission, and was left as it is.
