@@ -53,6 +53,10 @@ func (w *world) offer(perSecond int, request func(n int) Request) (served int, l
 func (w *world) atRest() {
 	time.Sleep(time.Minute)
 	w.settled()
+	for _, mu := range []*sync.Mutex{&w.mu, &w.yard.mu, &w.gate.mu} {
+		mu.Lock()
+		defer mu.Unlock()
+	}
 	if y := &w.yard; len(y.last)+len(y.forming)+len(y.ready)+y.visits+len(w.ends.byShard) != 0 {
 		w.Errorf("the yard is left as %+v, and the ends as %+v", y, w.ends)
 	}
