@@ -123,10 +123,10 @@ func (r *Router) place(a *admission, c *call) {
 }
 
 // placeEnds returns when an unanswered call leaves the window. Once later questions have been
-// answered, it waits for something else than the cell's queues, such as an election or a hot shard.
+// answered promptly, it waits for something else than the cell's queues, such as an election or a hot shard.
 func (l *load) placeEnds(c *call) time.Duration {
 	stay := max(leastPlace, placeTrips*l.delays.trip)
-	if l.delays.asked <= c.admitted {
+	if l.delays.asked <= c.admitted || l.delays.congested() {
 		stay = max(stay, mostSuspicionTimeout)
 	}
 	return c.admitted + stay

@@ -90,7 +90,7 @@ func (bs *bundles) close(b *bundle) {
 }
 
 // keeps reports whether an answer to a gateway is to wait. If not, those that have waited for it are sent.
-func (bs *bundles) keeps(session cluster.NodeID, reply *wire.Reply, out *wire.Outbox, now time.Duration) bool {
+func (bs *bundles) keeps(session cluster.NodeID, reply *wire.Reply, out *wire.Outbox) bool {
 	b := bs.byID[pollID{session, reply.Seq}]
 	if b == nil || reply.Attempt != 0 {
 		return false
@@ -99,15 +99,15 @@ func (bs *bundles) keeps(session cluster.NodeID, reply *wire.Reply, out *wire.Ou
 		b.answers = append(b.answers, *reply)
 		return true
 	}
-	bs.release(b.id, out, now)
+	bs.release(b.id, out)
 	return false
 }
 
 // release sends the answers that a poll has so far, and has later ones go at once.
-func (bs *bundles) release(id pollID, out *wire.Outbox, now time.Duration) {
+// Their stamps count the wait, since that is all that a gateway's window sees of the queues between nodes.
+func (bs *bundles) release(id pollID, out *wire.Outbox) {
 	if b := bs.byID[id]; b != nil {
 		for i := range b.answers {
-			b.answers[i].Stamp = b.answers[i].Stamp.Add(now - b.began)
 			out.Reply(cluster.Contact{ID: id.session}, &b.answers[i])
 		}
 		bs.close(b)

@@ -32,7 +32,7 @@ func (f *Front) PassBack(from cluster.NodeID, reply *wire.Reply) {
 func (f *Front) sendReply(to cluster.NodeID, reply *wire.Reply) {
 	if reply.Trail.Origin() != 0 {
 		f.Out.Reply(f.Roster.Contact(to), reply)
-	} else if !f.bundles.keeps(to, reply, f.Out, f.now) {
+	} else if !f.bundles.keeps(to, reply, f.Out) {
 		f.Out.Reply(cluster.Contact{ID: to}, reply)
 	}
 }

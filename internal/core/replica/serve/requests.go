@@ -61,7 +61,7 @@ func (f *Front) Serve(from cluster.NodeID, w *wire.Request) {
 	if q.Poll.Also[0] != 0 {
 		f.carry(&q)
 	} else if q.Poll.Want != 0 {
-		f.bundles.release(pollID{q.from, q.Seq}, f.Out, f.now) // a later try must not wait for the first
+		f.bundles.release(pollID{q.from, q.Seq}, f.Out) // a later try must not wait for the first
 	}
 	switch s := f.host.Shard(q.Shard); {
 	case f.room.hasLarge(&q):
