@@ -34,7 +34,8 @@ const (
 // delays follows how promptly a cell's nodes answer.
 type delays struct {
 	samples [sampledNodes]sample
-	// trip is the median round trip, and queueing the median of what trips took beyond their node's least.
+	// trip is the median round trip, and queueing the upper quartile of what trips took beyond their node's least.
+	// A full link to one zone delays only a third of them.
 	trip, queueing time.Duration
 	// The medians date from weighed, and wait for so many more samples.
 	weighed time.Duration
@@ -114,8 +115,8 @@ func (d *delays) weigh(now time.Duration) {
 	}
 	slices.Sort(trips)
 	slices.Sort(queueing)
-	middle := (len(trips) - 1) / 2
-	d.trip, d.queueing, d.weighed, d.awaited = trips[middle], queueing[middle], now, (answering+1)/2
+	middle, upper := (len(trips)-1)/2, (len(trips)-1)*3/4
+	d.trip, d.queueing, d.weighed, d.awaited = trips[middle], queueing[upper], now, (answering+1)/2
 }
 
 // noteTail stretches the suspicion timeout to cover a trip with room to spare. A trip that no
