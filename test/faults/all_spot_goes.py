@@ -9,14 +9,22 @@ lib.TIME_LIMIT = 500
 POOLS = "a1", "a2", "b1", "b2", "c1", "c2"
 
 
+class Anchored(Market):
+    """Only spot machines have thin links."""
+
+    def node(self, name, pool, zone, *flags, **options):
+        thin = ["--link-mbit", E("MBIT", 4)] if "-od" not in pool and not self.load else []
+        return super().node(name, pool, zone, *flags, *thin, **options)
+
+
 def story():
     shards, notice, each = int(E("SHARDS", 300)), int(E("NOTICE", 30)), int(E("NODES", 6)) // len(POOLS)
-    m = Market(dict.fromkeys(POOLS, each), shards, on_demand=int(E("ANCHORS", 1)), mbit=int(E("MBIT", 4)), gateways=1)
+    m = Anchored(dict.fromkeys(POOLS, each), shards, on_demand=int(E("ANCHORS", 1)), gateways=1)
     m.traffic("-carts", 5 * shards, "-size", 16384, "-scale", 0.1)
     need(m.status()["shards"]["anchored"] == shards, "not every shard has an anchor")
-    spot = m.machines(*POOLS)
-    for name in set(m.machines()) - set(spot):
-        m.unlimit(name)
+    spot, m.mbit = m.machines(*POOLS), E("MBIT", 4)
+    for name in spot:
+        m.limit(name)
     time.sleep(5)
     m.reclaim(spot, notice)
     time.sleep(notice + 8)
@@ -24,7 +32,7 @@ def story():
     if notice:
         expect(within(10, lambda: m.status()["shards"]["unavailable"] == 0), f"after the deadline: {m.health()}")
     m.note(m.status()["shards"])
-    m.mbit, m.flags = 0, m.flags[:2]
+    m.mbit = 0
     for pool in POOLS * each:
         m.add(pool)
     if not notice:
@@ -32,8 +40,8 @@ def story():
         expect(done.returncode == 0 and "ALL ITS DATA IS LOST" not in done.stdout, f"recover says: {(done.stdout + done.stderr)[-400:]}")
         m.note(done.stdout[:600])
     began = time.time()
-    expect(within(150, m.healthy), f"150 s after the new machines came: {m.health()}")
-    outcome = f"all {shards} shards outlived spot, and were healthy after {time.time() - began:.0f} s"
+    expect(within(150, lambda: m.status()["shards"]["by_safe_copies"][5] == shards), f"150 s after the new machines came: {m.health()}")
+    outcome = f"all {shards} shards outlived spot, and had five voters after {time.time() - began:.0f} s"
     return f"{outcome}; {m.seen()}; {m.verdict()}" if notice else outcome
 
 

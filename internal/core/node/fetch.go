@@ -101,6 +101,9 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	switch wanted := q.host.Wants(order); {
 	case wanted && replica.OrdersSpare(order) && len(q.queue) >= maxQueuedForSpare:
 	case wanted && !q.offers.refuses(order, q.now.Mono) && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order)):
+		if order.Replica == cluster.Salvaged { // or its sender may not repeat it in time
+			q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Shard: order.Shard, From: order.Replica, To: order.Leader})
+		}
 		if !q.offers.putsOff(order, q.now.Mono) {
 			q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
 		}

@@ -37,6 +37,8 @@ type founder struct {
 	site
 	voters, standbys int
 	seated           bool
+	// lean is how many copies lighter it counts, for the team that is being dealt.
+	lean int
 }
 
 // hand is a team and what it has been dealt.
@@ -50,9 +52,6 @@ type dealer struct {
 	rnd      *rand.Rand
 	// mean is the copies that a spot machine will have.
 	mean float64
-	// hosts count as lean copies lighter than they are.
-	hosts []*founder
-	lean  int
 }
 
 func place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founders []cluster.Machine, sets int, standbys bool) []Placement {
@@ -81,15 +80,22 @@ func place(id cluster.ID, shards []cluster.ShardID, cell cluster.CellID, founder
 	for round := range dealRounds {
 		for i := range hands {
 			h := &hands[i]
-			if d.hosts, d.lean = h.hosts, 0; round >= sets {
-				d.lean = len(h.shards) * (dealRounds - 1 - round) / dealRounds / 4
+			if round >= sets {
+				h.lean(len(h.shards) * (dealRounds - 1 - round) / dealRounds / 4)
 			}
 			if !d.deal(h, h.shards[len(h.shards)*round/dealRounds:len(h.shards)*(round+1)/dealRounds], standbys) {
 				return nil
 			}
+			h.lean(0)
 		}
 	}
 	return placements
+}
+
+func (h *hand) lean(copies int) {
+	for _, f := range h.hosts {
+		f.lean = copies
+	}
 }
 
 // best returns the founder of the lowest cost outside the pools of some others, or nil. Equals are drawn by lot.
@@ -186,13 +192,7 @@ func (d *dealer) drawSet(seats []*founder, standbys bool) (lazy []*founder, stan
 	return lazy, standby
 }
 
-// burden is what a founder holds, less the lean to the team's own.
-func (d *dealer) burden(f *founder) int {
-	if slices.Contains(d.hosts, f) {
-		return f.voters + f.standbys - d.lean
-	}
-	return f.voters + f.standbys
-}
+func (f *founder) burden() int { return f.voters + f.standbys - f.lean }
 
 func (d *dealer) below(f *founder, ceiling float64) bool {
 	return float64(f.voters+f.standbys) < ceiling*d.mean
@@ -208,7 +208,7 @@ func (d *dealer) draw(set []*founder, standby *founder) *founder {
 	others.all = sitesOf(set)
 	return d.best(set, func(f *founder) ([4]int, bool) {
 		_, family := others.voters.sharing(f.site)
-		cost := [...]int{0, others.crowding(f.site), d.burden(f), family}
+		cost := [...]int{0, others.crowding(f.site), f.burden(), family}
 		switch {
 		case f.Leaving():
 			cost[0] = 3
@@ -227,7 +227,7 @@ func (d *dealer) draw(set []*founder, standby *founder) *founder {
 func (d *dealer) drawStandby(set []*founder) *founder {
 	voters := sitesOf(set)
 	return d.best(set, func(f *founder) ([4]int, bool) {
-		return [4]int{voters.crowding(f.site), d.burden(f)}, !f.OnDemand && !f.Leaving() && d.below(f, cluster.SpreadCeiling)
+		return [4]int{voters.crowding(f.site), f.burden()}, !f.OnDemand && !f.Leaving() && d.below(f, cluster.SpreadCeiling)
 	})
 }
 

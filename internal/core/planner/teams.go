@@ -11,19 +11,19 @@ import (
 )
 
 const (
-	// A team gives busy shards away once it has had hotTeam times the mean load for hotTeamTime. That moves
+	// A team gives shards away once it has been heavy, or had hotTeam times the mean load, for unevenTime. That moves
 	// bytes, so it is slower to act than a transfer of leadership. A busy shard has busyShard times the mean.
-	hotTeam     = 1.1
-	hotTeamTime = 30 * time.Second
-	busyShard   = 2
+	hotTeam    = 1.1
+	unevenTime = 30 * time.Second
+	busyShard  = 2
 )
 
 // team is the planner's intent. Nodes know only its effect: the first three voters of each configuration.
 type team struct {
 	seats []*machine
 	// ended means that its shards must join others.
-	ended    bool
-	hotSince time.Duration
+	ended                bool
+	hotSince, heavySince time.Duration
 
 	share
 	// holds is the weight of its shards that each machine will have.
@@ -94,7 +94,7 @@ func (f *fleet) teamFor(s *shard) *team {
 	if !s.known() || len(f.teams) == 0 {
 		return nil
 	}
-	own, even := s.team, float64(f.all.weight)/float64(len(f.teams))
+	own := s.team
 	if own == nil || own.ended {
 		trio := s.trio()
 		for i, m := range trio {
@@ -102,24 +102,34 @@ func (f *fleet) teamFor(s *shard) *team {
 				return m.team
 			}
 		}
-		return f.nearestTeam(s, even)
+		return f.nearestTeam(s, f.evenWeight())
 	}
 	if f.teamless > 0 {
 		return own
 	}
 	if s.load > busyShard*max(f.all.load/float64(f.all.shards), minCountLoad) {
 		coolest := slices.MinFunc(f.teams, func(a, b *team) int { return cmp.Compare(a.load, b.load) })
-		if own.hotSince != 0 && f.now-own.hotSince >= hotTeamTime && f.hot(own) && own.load-coolest.load > s.load+heatSlack*coolest.load {
+		if own.hotSince != 0 && f.now-own.hotSince >= unevenTime && f.hot(own) && own.load-coolest.load > s.load+heatSlack*coolest.load {
 			return coolest
 		}
 		return own
 	}
-	to := slices.MinFunc(f.teams, func(a, b *team) int { return cmp.Compare(a.weight, b.weight) })
-	if float64(own.weight) > even && float64(own.weight-to.weight-s.weight()) > 2*weightSlack*even {
+	if to := f.lighterTeam(own, s.weight()); to != nil && own.heavySince != 0 && f.now-own.heavySince >= unevenTime {
 		return to
 	}
 	return own
 }
+
+// lighterTeam returns the one that should take some weight off a team, or nil.
+func (f *fleet) lighterTeam(t *team, weight int64) *team {
+	to := slices.MinFunc(f.teams, func(a, b *team) int { return cmp.Compare(a.weight, b.weight) })
+	if even := f.evenWeight(); float64(t.weight) > even && float64(t.weight-to.weight-weight) > 2*weightSlack*even {
+		return to
+	}
+	return nil
+}
+
+func (f *fleet) evenWeight() float64 { return float64(f.all.weight) / float64(len(f.teams)) }
 
 // nearestTeam returns the one that has most of a shard's machines, among those under some weight if there are any.
 func (f *fleet) nearestTeam(s *shard, under float64) *team {

@@ -162,7 +162,7 @@ func TestTeamsFollowTheFleetsSize(t *testing.T) {
 
 func TestAHotTeamGivesBusyShardsAway(t *testing.T) {
 	t.Parallel()
-	for _, lasts := range []time.Duration{hotTeamTime / 2, time.Hour} {
+	for _, lasts := range []time.Duration{unevenTime / 2, time.Hour} {
 		t.Run(fmt.Sprint(lasts), func(t *testing.T) {
 			m := settled(t, teamFleets["equal pools"])
 			hot := m.sets[0].leader
@@ -174,14 +174,14 @@ func TestAHotTeamGivesBusyShardsAway(t *testing.T) {
 					m.touch(s)
 				}
 			}
-			if offer(100); lasts < hotTeamTime {
+			if offer(100); lasts < unevenTime {
 				m.run(lasts)
 				offer(3)
 			}
 			m.settle(time.Hour)
 			atMost(t, "load over the mean", m.loadSkew(), 1.5)
 			atMost(t, "prompt peers", m.promptPeers(), 2)
-			if lasts < hotTeamTime {
+			if lasts < unevenTime {
 				atMost(t, "copies ordered", m.orders[wire.AddReplica], 0)
 			}
 		})

@@ -24,6 +24,9 @@ import (
 // heirGap is how long each further copy waits, so that every shard's first has found its room before.
 const heirGap = time.Second
 
+// voterOrderGap is about the time between two of a node's orders to voters.
+const voterOrderGap = 30 * time.Millisecond
+
 // salvage is a replica's side of being handed on.
 type salvage struct {
 	// since is when it began to ask, and next is when it asks again.
@@ -33,6 +36,9 @@ type salvage struct {
 	pending bool
 	// homeless is its size from when all have refused, until one does not.
 	homeless int64
+	// votersAt is when voters may be asked next, unless a machine has said that the copy is wanted.
+	votersAt time.Duration
+	wanted   bool
 }
 
 // tick repeats the order to fetch the replica, to three machines. One that has
@@ -65,14 +71,17 @@ func (s *salvage) tick(r *Replica) {
 		return
 	}
 	s.pending = true
+	votersTurn := s.takeVotersTurn(r)
 	for i, to := range heirs {
+		if h.Roster.Check(to.ID); !votersTurn && slices.Contains(c.VoterNodes(), to.ID) { // after a mass loss it may be dead, with no neighbour left to say so
+			continue
+		}
 		safe := i
 		for _, m := range c.Members {
 			if p := h.Roster.Get(m.Node); !p.Silent() && !p.Leaving() && !slices.Contains(heirs[:i+1], p) {
 				safe++
 			}
 		}
-		h.Roster.Check(to.ID) // after a mass loss it may be dead, with no neighbour left to say so
 		h.Out.Control(to.Contact(), &wire.Fetch{
 			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
 			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
@@ -80,8 +89,26 @@ func (s *salvage) tick(r *Replica) {
 	}
 }
 
-func (s *salvage) onRefusal(by cluster.NodeID) {
-	if !slices.Contains(s.refused, by) {
+// takeVotersTurn reports whether heirs that are voters are to be asked now. Nearly all have the log already, and every doomed
+// copy's orders together would jam the links of the few that stay. So a node spaces them out, until one wants the copy.
+func (s *salvage) takeVotersTurn(r *Replica) bool {
+	h := r.host
+	gap := min(time.Duration(len(h.ordered))*voterOrderGap, h.deadline(h.self()).Sub(h.time)/3)
+	if gap <= move.OrderInterval || s.wanted {
+		return true
+	}
+	if s.votersAt == 0 {
+		s.votersAt = h.now + gap*time.Duration(h.Rand.IntN(100))/100
+	}
+	if h.now < s.votersAt {
+		return false
+	}
+	s.votersAt = h.now + gap
+	return true
+}
+
+func (s *salvage) onAnswer(by cluster.NodeID, refuses bool) {
+	if s.wanted = s.wanted || !refuses; refuses && !slices.Contains(s.refused, by) {
 		s.refused, s.next, s.pending = append(s.refused, by), 0, false
 	}
 }
