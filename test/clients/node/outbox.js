@@ -1,6 +1,6 @@
 // Usage: node outbox.js HOST:PORT
 // 32 callers each change an order and append an event, in four ways, on one connection and on one each.
-const Redis = require("ioredis");
+import Redis from "ioredis";
 
 const [host, port] = process.argv[2].split(":");
 const callers = 32, lasts = 4000;
