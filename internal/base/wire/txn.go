@@ -35,6 +35,12 @@ func TicketAt(now cluster.Millis, tie uint64) Ticket {
 	return Ticket(uint64(now)<<tieBits | tie&(1<<tieBits-1))
 }
 
+// OwnTies is what this release multiplies its ties by. That tells its dated tickets from nearly all of release ce999f9's.
+const OwnTies = 256
+
+// OfLastRelease reports whether a ticket is surely from a gateway that knows no trains.
+func (t Ticket) OfLastRelease() bool { return t.Dated() && t%OwnTies != 0 }
+
 // Dated reports whether a ticket is from TicketAt. Those that are drawn count up from one, and never get so far.
 func (t Ticket) Dated() bool { return t >= 1<<(30+tieBits) }
 
@@ -224,6 +230,8 @@ const (
 	StepAborted
 	// StepRepeated means that an earlier attempt at this Prepare has succeeded, and that its reply was too large to keep.
 	StepRepeated
+	// StepOutranked is a StepConflict of a train with a gateway of release ce999f9, which waits for no ticket.
+	StepOutranked
 )
 
 // StepReply is the body of the reply to a gateway's step.

@@ -23,7 +23,7 @@ type attempt struct {
 	locking, holdsLocks bool
 	// follows means that the ends of other trains have ridden with it.
 	follows bool
-	// twoPhase means that the cluster has no trains yet.
+	// twoPhase means that the cluster has no trains yet, or that its job is outranked.
 	twoPhase bool
 	// step has what all its steps share.
 	step wire.Step
@@ -65,11 +65,11 @@ type ask struct {
 
 func (j *job) attempt(first *part) {
 	c := j.stream.c
-	a := &attempt{job: j, locking: j.write || j.locks, twoPhase: c.backend.Format() < cluster.Format6, visits: make([]visit, len(j.plan.parts))}
+	a := &attempt{job: j, locking: j.write || j.locks, twoPhase: j.outranked || c.backend.Format() < cluster.Format6, visits: make([]visit, len(j.plan.parts))}
 	a.step = c.newAttempt()
 	a.arm(alarmPeriod)
 	if a.chooseLogged(); a.twoPhase {
-		j.dated = cmp.Or(j.dated, wire.TicketAt(cluster.Millis(a.step.Birth), a.step.ID.Session+a.step.ID.Number))
+		j.dated = cmp.Or(j.dated, wire.TicketAt(cluster.Millis(a.step.Birth), (a.step.ID.Session+a.step.ID.Number)*wire.OwnTies))
 		a.step.Ticket = j.dated
 	}
 	if j.queued = a.locking && !a.twoPhase && j.queued; j.queued {
@@ -366,6 +366,9 @@ func (a *attempt) turnedAway(p *part, outcome wire.Outcome) {
 	a.giveUp(func() {
 		switch outcome {
 		case wire.StepConflict:
+			a.gaveWay(p)
+		case wire.StepOutranked:
+			a.outranked, a.twoPhase = true, true
 			a.gaveWay(p)
 		case wire.StepAborted, wire.StepRepeated:
 			c.update(func() { c.counts.Aborted++ })

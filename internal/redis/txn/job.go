@@ -46,6 +46,8 @@ type job struct {
 
 	// queued means that its attempts draw tickets.
 	queued bool
+	// outranked means that it has met a gateway that knows no trains. It then competes by age, as that does, or it would always lose.
+	outranked bool
 
 	// It came to the yard at joined. Trains are those whose keys it has, once it has left.
 	joined time.Duration
