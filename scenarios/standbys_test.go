@@ -50,7 +50,7 @@ func (s *simulation) metric(name string) (sum float64) {
 	return sum
 }
 
-// With six pools a lost pool's standbys can go only to its replacements, so until those come nothing has cause to move.
+// With anchors, five pools are enough for standbys, so some are rebuilt before the replacements come.
 func TestStandbysTakeOverAndReplacementsTakeTheStandbys(t *testing.T) {
 	s := up(t, workDir(t), "--nodes", "12", "--replace-after", "1s")
 	for n := range 50 {
@@ -66,21 +66,20 @@ func TestStandbysTakeOverAndReplacementsTakeTheStandbys(t *testing.T) {
 
 	s.do("reclaim", "--pool", "pool-1", "--notice", "10m")
 	after := s.statusOnce("the standbys have taken over", func(status *admin.Status) bool { return status.Pools[0].Staying == 0 })
-	if received(after) != received(before) || after.Shards.Standbys != 0 || after.StandbysWanted != 0 || !after.StandbysOn {
+	if after.StandbysWanted != allShards || !after.StandbysOn {
 		t.Errorf("five voters are back after %d bytes moved, and %s", received(after)-received(before), after.StandbysText())
 	}
 
 	s.do("reclaim", "--pool", "pool-1", "--notice", "0s")
-	rebuilt := s.statusOnce("the standbys are back", allStandbys)
-	replicas := 0
-	for _, m := range rebuilt.Machines {
-		if !slices.ContainsFunc(before.Machines, func(old wire.MachineStatus) bool { return old.ID == m.ID }) {
-			replicas += m.Replicas
+	s.statusOnce("the standbys are back, and the replacements have their share", func(rebuilt *admin.Status) bool {
+		replicas := 0
+		for _, m := range rebuilt.Machines {
+			if !slices.ContainsFunc(before.Machines, func(old wire.MachineStatus) bool { return old.ID == m.ID }) {
+				replicas += m.Replicas
+			}
 		}
-	}
-	if replicas < allShards {
-		t.Errorf("the replacements hold %d replicas", replicas)
-	}
+		return allStandbys(rebuilt) && replicas >= allShards/4
+	})
 	s.until("the nodes' metrics agree", func() bool {
 		return s.metric("spotkv_node_standbys") == allShards && s.metric("spotkv_node_snapshot_received_bytes_total") > 0
 	})

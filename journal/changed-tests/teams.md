@@ -11,6 +11,7 @@
 | `TestAVoterAsksTheOthersBeforeItGivesWayToItsTwin` | Copies take 2 s | An hour | A repair could end the need, after which giving way is right. Now the need lasts |
 | `TestANewLeaderHasTheLogThatAVoterLacks` | One order to hand over | It is repeated, within the same second | A lazy voter may lag at that instant. The check is what follows |
 | `TestAMachineThatLeadsEveryShard…` | 3 of 4 shards are left after a second | 96 of 128 | A team's shards share turns. It found that their gaps were cancelled |
+| `survivor_disk_blocks_recover` | One on-demand machine, which holds nothing | A second takes the anchor | The first must still hold nothing |
 | Stories `relay_and_a_dead_leader`, `relay_is_hurried…` | Voter 4 is prompt | Voter 3 | The first of its zone |
 
 ## Weaker, since the behaviour is a cost of [the design](../teams.md)
@@ -22,3 +23,4 @@
 | `TestPoolAndOneMoreSilently`, which has no standbys | Four copies in 5 s | In 10 s. It takes 7 to 9 |
 | `TestAWaveMovesNoByteUntilItsReplacementsCome`, and `bench/fleet/wave.yaml` | 1.1 or 1.2 times the lost bytes move | 2.2, and half of the standbys are back before the replacements |
 | `TestEveryAddressIsDealtAfreshAndNoSeedIsLeft` | All on-demand machines vanish as all others lose power | The shards are repaired in between. With an anchor gone, four voters that lose power wait, as with any voter |
+| `TestStandbysTakeOverAndReplacementsTakeTheStandbys` | Five pools build no standby, and the replacements take one of each shard | With anchors five pools do, so the replacements must take only a quarter |

@@ -32,16 +32,16 @@ func TestAnchorsOutliveAllSpot(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inFleet(t, seed, 6+int(seed%7), 1, 8, func(w *world) {
-				w.setup.onDemand, w.setup.standbys, w.setup.copyTime = 1+int(seed%3), seed%2 == 0, time.Hour
+				w.setup.onDemand, w.setup.standbys, w.setup.copyTime = 1+int(seed%3), seed%2 == 0, 150*time.Second
 				w.foundAndSettle()
 				w.setup.profile = scripted
 				w.startTraffic()
 				w.pass(2 * time.Second)
 				w.setup.replaceTime = 10 * time.Second
-				for _, m := range w.spot() {
-					w.doom(m, 30*time.Second)
+				(&stage{world: w}).takeWithNotice(30*time.Second, w.spot()...)
+				if w.pass(30*time.Second + time.Millisecond); len(w.spot()) > 0 {
+					t.Fatal("a spot machine is left")
 				}
-				w.pass(30 * time.Second)
 				w.setup.copyTime = time.Second
 				w.pass(30 * time.Second)
 				w.traffic.stopped = true
@@ -57,14 +57,17 @@ func TestAnchorsOutliveAllSpot(t *testing.T) {
 // The planner goes too, and the reports to the new one briefly fill its link. Handovers then stall, and doomed copies begin to salvage.
 func TestSalvagesDoNotJamTheLastVoter(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 51, 5, 1, 300, func(w *world) {
-		w.setup.onDemand = 0
-		parkOnThinLinks(t, w, 100_000, func() []*machine { return w.machines[1:] })
-	})
+	for seed := range uint64(3) {
+		inFleet(t, seed, 5, 1, 300, func(w *world) {
+			w.setup.onDemand = 0
+			parkOnThinLinks(t, w, 100_000, func() []*machine { return w.machines[1:] })
+		})
+	}
 }
 
 func parkOnThinLinks(t *testing.T, w *world, rate int, doomed func() []*machine) {
 	shards := w.setup.shards
+	w.setup.copyTime = time.Hour
 	w.setup.memoryBytes, w.setup.checkpointBytes, w.maxEvents = 256<<20, 16<<20, math.MaxInt
 	w.gather()
 	for _, m := range w.machines {
@@ -73,9 +76,7 @@ func parkOnThinLinks(t *testing.T, w *world, rate int, doomed func() []*machine)
 	w.create()
 	w.pass(10 * time.Second)
 	w.limitLinks(rate)
-	for _, m := range doomed() {
-		w.doom(m, 30*time.Second)
-	}
+	(&stage{world: w}).takeWithNotice(30*time.Second, doomed()...)
 	w.pass(31 * time.Second)
 	kept := map[cluster.ShardID]bool{}
 	for _, m := range w.running() {

@@ -36,11 +36,15 @@ func outlookOf(cell *wire.CellStatus) StandbyOutlook {
 			crowded = crowded || m.Full || (m.Room != 0 && float64(m.Bytes) > standbySpace(float64(m.Bytes+m.Room), replica))
 		}
 	}
+	needed := standbyPools
+	if cell.Shards.Anchored > 0 && cell.Shards.Anchored == cell.Shards.Total {
+		needed--
+	}
 	switch {
 	case cell.NoStandbys:
 		return StandbyOutlook{StandbysNote: "they are off, until `spotkv standbys on`"}
-	case len(pools) < standbyPools:
-		return StandbyOutlook{StandbysOn: true, StandbysNote: fmt.Sprintf("they need %d spot pools, and %d have machines that are staying", standbyPools, len(pools))}
+	case len(pools) < needed:
+		return StandbyOutlook{StandbysOn: true, StandbysNote: fmt.Sprintf("they need %d spot pools, and %d have machines that are staying", needed, len(pools))}
 	}
 	outlook := StandbyOutlook{StandbysOn: true, StandbysWanted: cell.Shards.Total, StandbyWaits: cell.StandbyWaits}
 	switch {
