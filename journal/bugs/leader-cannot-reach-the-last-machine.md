@@ -36,3 +36,6 @@ Its request for the copy makes the shard *carried*. The members tell each other,
 **Cost.** A carried shard refuses writes as busy until a member that stays has caught up. If none does, it needs `recover --accept-data-loss`. A copy starts about 3 to 4 s after the notice.
 
 **Test.** The four tests in `detsim/carrier_test.go`, `TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine`, planted bugs, and `test/faults/leader_cannot_reach_the_last_machine.py`.
+
+**Open again.** With [teams](../teams.md) the check lost confirmed writes in 3 runs of 12, and it is not known whether they are the cause. Every shard had a copy.
+In the one run that was logged, the idle machine had been given 8 replicas before the notice, and `recover` rebuilt 11 shards from copies dated at or before the notice. That is not traced.
