@@ -28,7 +28,7 @@ All figures but the last paragraph's are from the planner's model, one seed each
 |---|--:|--:|--:|--:|--:|
 | 24 in equal pools | 2 | 2.4 to 4.5 | 2 | 13 to 2 | 41% |
 | 24 in unequal pools, with anchors | 2 | 3.4 to 5.0 | 2 | 13 to 2 | |
-| 125 in unequal pools, with anchors | 2 | 5 to 9 | Not finished | 62 to 2.08 | 77%, in 2.5 hours at 20 GB a node |
+| 125 in unequal pools, with anchors | 2 | 4 to 9 | 2 | 62 to 2.08 | 77%, in 2.5 hours at 20 GB a node |
 
 ## Odds, size and rebuilds
 
