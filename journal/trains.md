@@ -74,6 +74,21 @@ What failed:
 - **Waiting half a turn for the last train's clients** (`trains-gathering.patch`): 10.2 against 7.6, but 24 against 32.
 - **Keeping a ticket when a train's oldest job times out** (`trains-inheriting.patch`). The guess was that a queue longer than the hold would collapse. In the simulation it served 74% without this, and 76% with it.
 
+## Against the targets
+
+On six or seven cores of a shared host. Nothing was measured on a quiet machine of 32.
+
+| | Target | Measured | Runs |
+|---|--:|--:|--:|
+| Peak of `bench/compare` against etcd: 70% reads; all writes | 2 | 1.59; 1.05 | 1 |
+| Against unordered at a depth of 64: 70% reads; all writes | 0.8 | 0.58–0.81; 0.56–0.76 | 3 |
+| The same through four gateways | 0.5 | 0.24–0.32 | 3 |
+| The same on 4,096 shards | 0.7 | 0.42 | 1 |
+| A `MULTI` on two tags against one write | 1.2 | 1.33 | 1 |
+| p99 at 1,000 a second against unordered | 1.5 | 1.1 | 1 |
+| `MULTI`s on two hot keys through 64 gateways | 10,000 | 2,500–3,500, none failed | 3 |
+| `MSET`; `MGET` of 100 keys: p50 against Valkey's | 5 | 6–10; 15–32 | 3 |
+
 ## What limits it now
 
 **A turn on a shared key takes a saved round and a round trip.** The next try is evaluated only when the last one's commit is known. That is about 350 turns a second on seven busy cores,
