@@ -36,6 +36,7 @@ Runs of one binary differ by up to 0.1 in these ratios, which are to a script on
 | Commits as hints, once a waiting read has their entry proposed | 3 | | 0.37–0.44; 0.25–0.39 |
 | Scripts whose tags share a shard by chance join the trains | 3 | | 0.32–0.45; 0.27–0.39 |
 | Jobs board after the first fetch ([dropped](beside-the-data-boarding.patch): within the noise) | 3 | | 0.35–0.48; 0.26–0.45 |
+| All that was kept | 3 | 0.53–0.74; 0.59–0.69 | 0.43–0.50; 0.33–0.40 |
 
 So running beside the data did nothing for small keys. It is what large ones needed: 200 scattered steps take 6 calls, where 100 took 1,337.
 Batches are what hot keys needed. BullMQ with an untagged queue went from 24 jobs a second to 395 with them and with runs in the gateway, against about 1,000 with a tag (one run each).
@@ -43,9 +44,9 @@ Through eight gateways it makes 130 to 150, against 800 (two runs).
 
 ## The limit
 
-The aim was 0.5. It is met on one connection, and missed on 32.
-Where processors are the limit, two tags cost two tries and a decision against one write, so 0.5 is beyond reach before any read is counted.
-On a shared list a caller waits for the train ahead and then for its own, and each ends with its slowest shard. A `MULTI`, which fetches nothing, is also under 0.5 there.
+The aim was 0.5. It is met on one connection, and scripts miss it on 32.
+Where processors are the limit, two tags cost two tries and a decision against one write, so 0.5 is about the most, before any read is counted.
+On a shared list a caller waits for the train ahead and then for its own, and each ends with its slowest shard. A `MULTI`, which fetches nothing, reaches 0.5 to 0.7 there.
 To go further, a train would have to build on one that has not committed yet.
 
 ## Wrong guesses

@@ -264,15 +264,19 @@ func (c *computation) chooseHelpers() bool {
 
 // fetchMissed returns the calls for the keys that runs have lacked.
 func (c *computation) fetchMissed() (asks []ask) {
-	keys := map[*part][][]byte{}
+	keys, away, stuck := map[*part][][]byte{}, c.stream.c.away.at(c.stream.c.mono()), false
 	for _, g := range c.missed {
 		if g.IsKey() {
 			p := c.partAt(g.Hash())
-			if p.tags.add(g.Hash()); !c.paged {
-				c.items[g.By].strayTo(p.shard)
+			if p.tags.add(g.Hash()); !c.paged && c.items[g.By].strayTo(p.shard) {
+				stuck = stuck || away(p.shard)
 			}
 			keys[p] = append(keys[p], slices.Clone(g.Lo))
 		}
+	}
+	if stuck {
+		c.turnBack()
+		return nil
 	}
 	for _, p := range c.plan.parts {
 		if rows := distinct(keys[p]); rows != nil {

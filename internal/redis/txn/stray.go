@@ -23,10 +23,23 @@ func (j *job) followStray() {
 }
 
 // strayTo notes a shard that a request's script has come to. So it is the one to wait or to fail, if that shard does not serve.
-func (it *item) strayTo(shard cluster.ShardID) {
-	if at, known := slices.BinarySearch(it.shards, shard); !known {
+func (it *item) strayTo(shard cluster.ShardID) (isNew bool) {
+	at, known := slices.BinarySearch(it.shards, shard)
+	if !known {
 		it.shards, it.computed, it.strayed = slices.Insert(it.shards, at, shard), true, true
 	}
+	return !known
+}
+
+// turnBack ends an attempt that has come to a shard which is away. Its requests wait for that like any that name it, holding nothing.
+func (a *attempt) turnBack() {
+	a.giveUp(func() {
+		if a.isCarrier() {
+			a.stream.finish(a.run)
+		} else {
+			a.unless(a.obstacle(), a.arrive)
+		}
+	})
 }
 
 // Leave is for a caller that will soon give up, and until then holds back others' commands on the keys that its requests name.
