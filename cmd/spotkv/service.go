@@ -31,7 +31,7 @@ type serviceFlags struct {
 	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their passwords, one a line, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
-	// Ticking always saves a quiet cell about a quarter of its CPU and a third of its packets, and adds some 7 ms to a request. That is why
+	// Ticking always saves a quiet cell about a quarter of its CPU and half of its packets, and adds some 6 ms to a request. That is why
 	// it is off. Turn it on, for nodes and gateways, where those cost more than latency: see journal/ticks.md.
 	Tick            string `enum:"when-short,always,never" default:"when-short" help:"When to gather work for a few milliseconds, which saves CPU and packets: ${enum}."`
 	FixedProcessors bool   `help:"Never drop to one processor under light load. It costs CPU, but each change pauses the process briefly."`

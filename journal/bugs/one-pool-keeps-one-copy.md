@@ -20,3 +20,6 @@ Refusing spares above three quarters full is not enough alone: without the dropp
 
 **A loss that the fix brought.** A copy was spare if the voters of *its own* configuration stayed. Once its shard had been rescued elsewhere, that configuration was stale, so it never gave way, and shards without a spare found no room: in 4 seeds of 30 of `TestSpareCopiesGiveWayToARescue`.
 Now any member tells the copy who leads, and it is spare while that machine stays. Forty seeds of forty hold.
+
+**A second slip.** Once leaders salvaged too, each of their ticks forgot who had refused the spare, so they asked one full machine for ever. Two plants were then no longer caught, which led to it.
+The spare now has its own list. `TestTheOnlyRoomForARescueIsThatOfASpareCopy` failed without that, and catches both plants.

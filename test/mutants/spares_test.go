@@ -5,7 +5,7 @@ import "testing"
 // These bugs leave a parked shard with one copy, or let its spare copy cost another shard its last.
 func TestSpareCopyMutants(t *testing.T) {
 	t.Parallel()
-	crowded := simulated("TestSpareCopiesGiveWayToARescue", "has lost its voter")
+	crowded := simulated("TestTheOnlyRoomForARescueIsThatOfASpareCopy", "has lost its voter")
 	for name, m := range map[string]struct {
 		catcher
 		edit

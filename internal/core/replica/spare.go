@@ -22,6 +22,8 @@ type sparing struct {
 	next time.Duration
 	// end is as far as the copy must go. Later entries that hold no write are not worth another.
 	end wire.LogEnd
+	// search has the machines that would not take the copy.
+	search salvage
 	// On the copy, keeper is the shard's leader, as it was last told.
 	keeper cluster.NodeID
 	told   time.Duration
@@ -51,9 +53,9 @@ func (s *sparing) tick(r *Replica) activity {
 		s.end = r.log.end()
 	}
 	s.next = h.now + spareOrderInterval
-	heirs := r.salvage.heirs(h.Roster, r.shard, &r.state.Config, cluster.Someday-1, 1)
+	heirs := s.search.heirs(h.Roster, r.shard, &r.state.Config, cluster.Someday-1, 1)
 	if len(heirs) == 0 {
-		r.salvage.refused = nil
+		s.search.refused = nil
 		return dozing
 	}
 	h.Roster.Check(heirs[0].ID)

@@ -75,3 +75,27 @@ func giveWayToARescue(t *testing.T, seed uint64) {
 		})
 	})
 }
+
+// Three machines have room for one shard each. Two hold voters, and the third a spare copy. Then the other shard's voter gets a notice.
+func TestTheOnlyRoomForARescueIsThatOfASpareCopy(t *testing.T) {
+	inFleet(t, 1, 7, 1, 2, func(w *world) {
+		w.setup.profile, w.setup.onDemand, w.setup.pools = scripted, 0, 7
+		w.foundAndSettle()
+		w.startTraffic()
+		w.tell(func(s *stage) {
+			s.rest()
+			w.loadBallast()
+			last := s.leaveOnePool(3, shardBytes*7/4)
+			bare := slices.DeleteFunc(slices.Clone(w.shards()), func(shard cluster.ShardID) bool {
+				return slices.ContainsFunc(last, func(m *machine) bool { return m != s.leader(shard) && m.replicas[shard] != nil })
+			})
+			if len(bare) != 1 {
+				t.Fatalf("%d shards have no spare copy", len(bare))
+			}
+			s.takeWithNotice(20*time.Second, s.leader(bare[0]))
+			if s.pass(25 * time.Second); s.leader(bare[0]) == nil {
+				t.Errorf("shard %d has lost its voter", bare[0])
+			}
+		})
+	})
+}
