@@ -114,6 +114,9 @@ func (l *leader) relay(m *wire.ShardMessage, appends []wire.ShardMessage) bool {
 // it, or the follower would reject it.
 func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 	log, end := &l.r.log, min(f.relayed, m.Index)
+	if l.lightenProbe(m) {
+		end = 0 // a second rejection could come after the large entries had left, and have them sent again
+	}
 	for prev := max(f.match, f.direct, log.base()); prev < end; {
 		ahead := *m
 		ahead.RelayTo, ahead.Index, ahead.Entries = 0, prev, raftView{l.r}.Entries(prev+1, end+1, serve.FullEntryBytes)
@@ -121,7 +124,6 @@ func (l *leader) sendAppend(f *follower, m *wire.ShardMessage) {
 		l.r.send(&ahead)
 		prev += uint64(len(ahead.Entries))
 	}
-	l.lightenProbe(m)
 	f.ward, f.relayed, f.direct, f.leisurely = m.RelayTo, 0, m.Index+uint64(len(m.Entries)), m.Leisurely
 	if m.Payload() >= wire.LargeBytes {
 		f.large = f.direct
@@ -185,9 +187,10 @@ func (r *Replica) passOn(m *wire.ShardMessage) {
 
 // lightenProbe takes large entries off an append that only looks for the end of a follower's
 // log. Raft repeats those at every heartbeat, and sends the entries once one is accepted.
-func (l *leader) lightenProbe(m *wire.ShardMessage) {
+// It reports whether it has made the append one that is meant to be rejected.
+func (l *leader) lightenProbe(m *wire.ShardMessage) (provokes bool) {
 	if m.Payload() < wire.LargeBytes {
-		return
+		return false
 	}
 	f := l.follower(m.To)
 	if _, probing := l.r.raft.Progress(m.To); probing {
@@ -197,5 +200,7 @@ func (l *leader) lightenProbe(m *wire.ShardMessage) {
 		// for the end of these instead draws a rejection at once, and Raft then probes.
 		last := m.Entries[len(m.Entries)-1]
 		m.Index, m.LogTerm, m.Entries = last.GetIndex(), last.GetTerm(), nil
+		return true
 	}
+	return false
 }
