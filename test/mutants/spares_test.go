@@ -14,7 +14,7 @@ func TestSpareCopyMutants(t *testing.T) {
 			edit{"core/replica/spare.go", "if !isLone(r) {", "if true {"}},
 		"a spare copy is made again for every entry": {story("salvage_of_a_spare_copy", "7 installs a snapshot"),
 			edit{"core/replica/spare.go", "if s.next == 0 || s.end.Index", "if true || s.end.Index"}},
-		"the planner takes spare copies for used room": {crowded,
+		"the planner takes spare copies for used room": {simulated("TestTheOnlyRoomForARescueIsThatOfASpareCopy", "hears of no room"),
 			edit{"core/node/report.go", "n.space.room() + n.space.spares", "n.space.room()"}},
 		"spare copies keep their room": {crowded,
 			edit{"core/node/space.go", "s.spares = replica.SpareBytes(s.host)", "s.spares = 0 * replica.SpareBytes(s.host)"}},

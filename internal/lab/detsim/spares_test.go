@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // leaveOnePool has a wave take every machine but some new ones, which are all of one pool. It returns those.
@@ -91,6 +92,15 @@ func TestTheOnlyRoomForARescueIsThatOfASpareCopy(t *testing.T) {
 			})
 			if len(bare) != 1 {
 				t.Fatalf("%d shards have no spare copy", len(bare))
+			}
+			var room int64
+			w.watchControl(func(_, _ *host, c wire.Control) {
+				if report, ok := c.(*wire.Report); ok {
+					room = max(room, report.Room)
+				}
+			})
+			if s.pass(3 * time.Second); room < shardBytes {
+				t.Error("the planner hears of no room")
 			}
 			s.takeWithNotice(20*time.Second, s.leader(bare[0]))
 			if s.pass(25 * time.Second); s.leader(bare[0]) == nil {
