@@ -43,6 +43,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Spare copies give up their room](spare-copies.md)
 - [The last copies of a shard](last-copies.md)
 - [Parking in time](parking-in-time.md)
+- [Teams](teams.md)
+- [Anchors](anchors.md)
 
 ## Failure and overload
 
@@ -56,6 +58,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Seeing a collapse](seeing-a-collapse.md)
 - [Keeping a node within its memory](memory.md)
 - [A read that is alone on its connection waits](lone-reads-wait.md)
+- [Starved is not dead](starved-machines.md)
 
 ## Time
 
@@ -77,6 +80,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A Lua interpreter for metered scripts](scripts.md)
 - [Small leads on commands and scripts](small-leads.md)
 - [Request tokens](request-tokens.md)
+- [Trains: order and transactions in one saved round](trains.md)
+- [Scripts across tags run beside their data](beside-the-data.md)
 
 ## Storage
 
@@ -110,6 +115,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [One processor until more are needed](waking-threads.md)
 - [A busy gateway, and a calm write](busy-gateway.md)
 - [Why 24 boxes are not four times 6](scaling-out.md)
+- [Ticks, carried polls, and the roofline of an operation](ticks.md)
+- [A lean write](lean-writes.md)
+- [Teams in replication](teams-in-replication.md)
+- [Teams, ticks and carried polls in a full cell](teams-in-a-full-cell.md)
 
 ## Operating
 
@@ -124,6 +133,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A node is ready once a machine can be spared](readiness.md)
 - [Which losses are terms](terms.md)
 - [A manual for its readers](manual.md)
+- [Backups that grow with the fleet](fleet-backups.md)
 
 ## Testing
 
@@ -159,3 +169,11 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A gateway's connection is a state machine](connection-state-machine.md)
 - [The router's machines and routes are types of their own](router-parts.md)
 - [The parts of a node](node-parts.md)
+
+## Queues
+
+- [Waiting for a key](waiting.md)
+- [Pub/sub](pubsub.md)
+- [Keyspace events](keyspace-events.md)
+- [A stream is one counted tree](streams.md)
+- [Cluster clients, places, and the libraries that prove them](cluster-port-and-libraries.md)

@@ -10,28 +10,24 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
-- [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
-- [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
-- [A shard that is left with one pool keeps one copy](one-pool-keeps-one-copy.md)
+- [The last writes die if a shard's only new copy crashes while it catches up](only-new-copy-crashes.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
-- [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
 - [After a pool is replaced, a fifth copy may wait two minutes for a zone](replacement-waits-for-a-zone.md)
 - [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
-- [The last writes die if the only survivor crashes just behind them](survivor-crashes-within-the-lead.md)
 - [A long title in a password file is a password](title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
@@ -50,6 +46,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`test/ablation/build` failed](ablation-build.md)
 - [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
 - [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](attempt-outlasts-its-hold.md)
+- [Transactions that waited for an unavailable shard kept a hot key from everyone](away-shard-blocks-hot-key.md)
 - [A large range could not be removed](backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
 - [A backup held a whole list in memory](backup-holds-a-list.md)
@@ -94,6 +91,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A drain called a machine empty that held another history's copies](drain-misses-kept-copies.md)
 - [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
 - [A signal just after a start killed the process, or was lost](early-signal.md)
+- [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
 - [A script across tags was never served while other fields of its hash expired](expiring-fields-across-tags.md)
 - [A write never ended while its hash's fields kept expiring](expiring-fields-starve.md)
 - [An export to `s3://` wrote a local folder](export-to-a-local-folder.md)
@@ -125,6 +123,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Shards were lost beside machines with a hint or a later notice](hinted-machines-take-nothing.md)
 - [A busy shard never got its standby back](hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](hot-transactions-collapse.md)
+- [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
 - [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
 - [Import refused files of the newest Redis and Valkey](import-newer-servers.md)
 - [A replica's AOF base was imported as whole](import-replica-base.md)
@@ -159,6 +158,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
+- [In an upgrade, old gateways starved new ones on shared keys](old-gateways-starve-trains.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
 - [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
@@ -166,6 +166,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A long script that outlasted one key held up short requests of other tags](one-expiry-holds-shard.md)
 - [One clock that was fast at a start let a later jump delete live keys](one-fast-clock-voids-ceiling.md)
 - [One full machine refused growing writes on all its shards](one-full-machine.md)
+- [A shard that is left with one pool keeps one copy](one-pool-keeps-one-copy.md)
 - [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](one-sided-secret.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
@@ -180,6 +181,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
 - [A worker found an id before its order](pipeline-out-of-order.md)
 - [One cut link to the planner ended repair](planner-link-cut.md)
+- [A read returned part of another key's value](poll-answer-overwritten.md)
+- [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
 - [`precheck` ignored `SIGINT` and `SIGTERM`](precheck-ignores-signals.md)
 - [Probes of the disk made an emptied node's log grow](probes-grow-the-log.md)
 - [Promotions crowded a zone or a family](promotion-crowds.md)
@@ -219,6 +222,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script's `TIME` could repeat after a change of leader](script-time-repeats.md)
 - [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](script-time-while-clocks-back.md)
 - [The scrub took away a backup's pace](scrub-stalls-backups.md)
+- [A second copy takes the room that a first one needs](second-copy-before-a-first.md)
 - [A second run with `overwrite` missed keys that were changed during the first](second-run-misses-changes.md)
 - [A second run of a restore overlooked a large hash](second-run-overlooks-a-hash.md)
 - [A restore or import that was run again revived deleted keys](second-run-revives-keys.md)
@@ -258,6 +262,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](successor-ioredis.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](successor-node-redis.md)
+- [The last writes die if the only survivor crashes just behind them](survivor-crashes-within-the-lead.md)
 - [One full or hung disk blocked recover](survivor-disk-blocks-recover.md)
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
