@@ -71,8 +71,9 @@ func (c *carriage) hear(r *Replica, m *wire.ShardMessage) {
 }
 
 // followsLeader reports whether a replica needs no offered copy, since its own leader can bring it up to date.
+// One of an earlier term may only be waiting for a machine that no longer leads.
 func followsLeader(r *Replica, order *wire.Fetch) bool {
-	return order.Led && r.liveLeader() != 0 && r.state.Config.Member(r.ID()) != nil
+	return order.Led && r.liveLeader() != 0 && r.Term() >= order.End.Term && r.state.Config.Member(r.ID()) != nil
 }
 
 // spread tells the other members, for as long as the peril lasts.

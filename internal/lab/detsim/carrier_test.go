@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,4 +106,37 @@ func TestTheLastCopiesLeaveToAVoterThatTheLeaderCannotReach(t *testing.T) {
 		s.mend(apart)
 		s.mustRecoverWhole(t)
 	})
+}
+
+// The machine that stays has been given replicas by the one leader that reaches it, and those have since fallen behind.
+func TestTheLastCopiesLeaveToAMachineWithStaleOnes(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 5, 1, 20, func(w *world) {
+				w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 5, 100*time.Millisecond
+				w.found()
+				w.startTraffic()
+				old := w.running()
+				w.seeds.fixed = []string{old[seed%5].facts.Addr}
+				w.addMachine(spotMachine(6))
+				last := w.machines[len(old)]
+				rest := w.machinesWhere(func(m *machine) bool { return m != last && m != old[seed%5] })
+				w.network.cuts = append(w.network.cuts, &cut{inside: []*host{&last.host}, outside: hostsOf(rest), in: true, out: true})
+				w.pass(6 * time.Second)
+				(&stage{world: w}).takeWithNotice(30*time.Second, old...)
+				w.pass(25 * time.Second)
+				for _, shard := range w.shards() {
+					r, acked := last.replicas[shard], w.ledger(shard).acked
+					if w.ledger(shard).newest().On(old[seed%5].id) == nil && r != nil {
+						continue // no holder of the shard reaches it
+					} else if r == nil {
+						t.Fatalf("a saved write died: shard %d has no copy", shard)
+					} else if f := r.replica.Facts(); (entryID{f.LastIndex, f.LastTerm}).before(acked) {
+						t.Fatalf("a saved write died: %+v was acknowledged under %s, and the last machine has %v", acked, configText(w.ledger(shard).newest()), r.replica)
+					}
+				}
+			})
+		})
+	}
 }
