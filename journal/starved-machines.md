@@ -63,3 +63,40 @@ Under overload, small pools are often mostly quiet by chance. So a gateway also 
 |---|---|
 | [Polls avoid a voter for eight times its last late trip](starved-machines/late-voters.patch) | Reads' p99 on `busy-hosts` went from 80, 87, 89 to 95, 90, 94 |
 | [A candidate ignores its slow leader for a whole round](starved-machines/longer-shunning.patch) | Of ten pairs of runs, writes had a better p99 in one, a worse in three, and the same within 4% in six |
+
+## Overload, after teams and carried polls
+
+`cell-overload.yaml` had served 7,300 and 7,865 a second, with at most one error. With teams and carried polls it collapsed, as did a full cell at 90,000 a second.
+The scenario's links between zones were nearly full, and those drop what has waited 50 ms. The likely reason is that the window hardly felt that: a carried poll's stamp left out its wait for the other voters, and one full link moves no median.
+These are single runs, on eight cores of a machine that was busy otherwise. They differ too much to rank the changes. The last row is what was kept.
+
+| Change | Served a second | Errors |
+|---|--:|--:|
+| None, in three builds | 4,336; 5,739; 6,352 | 16,045; 761; 253 |
+| The stamp counts that wait | 5,898 | 418 |
+| That, and a call keeps its place while the cell is congested | 6,584 | 3 |
+| The stamp, and no hedge passes calls that wait | 6,584 | 42 |
+| That, and the window follows the upper quartile of nodes | 7,445 | 19 |
+| The stamp, with `SPOTKV_TICK=never` | 7,931 | 73 |
+| All four changes | 6,661 | 13 |
+
+No test of the simulation shows these, since its boxes do not tick, and have no links between zones. Not tried: a window that reacts to lost packets.
+
+## On real processes
+
+`ce999f9` and `a96d964` took turns on an otherwise idle machine of 32 cores, with four scenarios at once. The host took much from the first run of each. A limit of 70 s cut four of the new build's runs short, marked `?`. Its runs take about 15 s longer, which was not traced.
+
+| | `ce999f9` | `a96d964` | Target |
+|---|--:|--:|--:|
+| `starved-pools`: writes' worst p99, ms | 770, 225, 246 | 45, 27, 11 | |
+| That over the calm's | 9.8, 3.5, 21 | 2.6, **3.3**, 1.3 | 3 |
+| The same of reads | 8.8, 1.9, 15 | 1.5, 2.5, 1.3 | 3 |
+| `cell-storm`: longest stall, s | 2.9, 1.3, 1.1 | ?, 0.3, 0.6 | 1 |
+| Its errors | 8, 0, 0 | ?, 0, 0 | 0 |
+| Its errors on five cores | 1,827, 1,605, 419 | **14, 209**, ? | |
+| `cell-overload`: served a second | 3,691, 6,750, 7,735 | ?, **7,145**, ? | 7,500 |
+| Its errors | 1,868, 684, 75 | ?, 0, ? | 0 |
+
+One more run of `cell-storm`, beside other work, had a stall of 0.7 s and no error, but was not seen to return to the calm.
+The simulated full cell (`-full -storm peak-loss`) lost a pool at 90,000 a second with no error and no refusal, in both seeds that were run. In the second, its cold start had 1,861 refusals, which fails that storm's check of the calm.
+`scenarios/cell-90k.yaml` and `cell-starved.yaml` are for 16 boxes.

@@ -28,5 +28,5 @@ In the one failure on 8 cores, the virtual machine's processors waited 14.5 s fo
   Verdicts came over two seconds (574, then 618, then 103), and pre-votes went on for four. The errors were `has a leader that does not answer` and `cannot reach enough of its replicas`.
   That fits the suspicion timeout, which is three slow round trips, with an election's rounds on top: at trips of a few hundred ms they pass a write's hold of 2.5 s. The timeout itself was not traced.
 
-**Fix.** None yet, and the test is unchanged. A shorter timeout trades these errors for false verdicts, which is [how cells used to collapse](busy-cell-collapses.md).
+**Fix.** In part: [a lost pool is found sooner](../starved-machines.md#a-loss-on-busy-hosts), and teams elect together. On five cores two runs still had 14 and 209 errors. The test is unchanged. A shorter timeout trades these errors for false verdicts, which is [how cells used to collapse](busy-cell-collapses.md).
 It needs a cheaper operation, and requests that go round a late voter without waiting for a verdict. CI gives the test the machine to itself, so only a busy host can fail it.

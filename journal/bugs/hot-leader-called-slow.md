@@ -14,4 +14,6 @@ The highest of the ten left 0 of 16, but one burst then kept a slow machine's le
 
 **Cost.** A machine that turns slow just after lasting heavy traffic is found up to seven intervals later. A wrong verdict costs a change of leader.
 
-**Test.** `TestAMachineThatAHotKeyOverloadsIsNotSlow`, unchanged. What is left has no expected failure.
+**Since then** a machine tells work from starving by its [processor time](../starved-machines.md#the-signal). Traffic still excuses a slow network or disk.
+
+**Test.** `TestAMachineThatAHotKeyOverloadsIsNotSlow`. What is left has no expected failure.

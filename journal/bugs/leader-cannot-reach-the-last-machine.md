@@ -37,5 +37,8 @@ Its request for the copy makes the shard *carried*. The members tell each other,
 
 **Test.** The four tests in `detsim/carrier_test.go`, `TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine`, planted bugs, and `test/faults/leader_cannot_reach_the_last_machine.py`.
 
-**Open again.** With [teams](../teams.md) the check lost confirmed writes in 3 runs of 12, and it is not known whether they are the cause. Every shard had a copy.
-In the one run that was logged, the idle machine had been given 8 replicas before the notice, and `recover` rebuilt 11 shards from copies dated at or before the notice. That is not traced.
+**A third way.** With [teams](../teams.md) the check lost confirmed writes in 3 runs of 12. The idle machine had been made a learner by the one leader that reached it, which then handed over.
+Its replicas heard nothing of that, took that machine for their live leader, and ignored every offer. Now only a replica of the offered log's term does.
+`TestTheLastCopiesLeaveToAMachineWithStaleOnes` lost writes in 14 seeds of 150 before, and in one after, in which no holder of the shard could reach that machine.
+
+**Left,** found by reading. A *voter* with that false belief is offered nothing until it asks for a leader, and a node checks only one replica a second.

@@ -49,6 +49,8 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/carrier.go", " && r.now() >= c.leaderless[p.ID]", ""}},
 	{"writes go on once the carrier has gone", []catcher{simulated("TestTheLastCopiesLeaveByAnyVoterThatCanSendThem", "a saved write died")},
 		edit{"core/replica/carrier.go", "l.r.carriage.since != 0 &&", "l.r.carriage.since != 0 && l.r.now()-l.r.carriage.since < 9*time.Second &&"}},
+	{"a replica ignores offers for a leader of an earlier term", []catcher{simulated("TestTheLastCopiesLeaveToAMachineWithStaleOnes", "a saved write died")},
+		edit{"core/replica/carrier.go", " && r.Term() >= order.End.Term", ""}},
 	{"a salvaged copy lacks the tail of the log", []catcher{simulated("TestTheLastCopiesAreSalvaged", "a saved write died")},
 		edit{"core/node/fetch.go", "Tail: f.Replica == cluster.Salvaged", "Tail: false"}},
 	{"a salvaged tail is not stored", []catcher{story("salvage_of_the_last_copies", "k is old on [8]")},
