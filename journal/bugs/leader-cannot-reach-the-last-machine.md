@@ -41,4 +41,7 @@ Its request for the copy makes the shard *carried*. The members tell each other,
 Its replicas heard nothing of that, took that machine for their live leader, and ignored every offer. Now only a replica of the offered log's term does.
 `TestTheLastCopiesLeaveToAMachineWithStaleOnes` lost writes in 14 seeds of 150 before, and in one after, in which no holder of the shard could reach that machine.
 
-**Left,** found by reading. A *voter* with that false belief is offered nothing until it asks for a leader, and a node checks only one replica a second.
+A *voter* with that false belief was offered nothing, since it never asked for a leader, and a node checks only one replica a second. With 120 shards that lost writes in 12 seeds of 12 of `TestTheLastCopiesLeaveToAVoterThatWaitsForAFormerLeader`.
+Now a former leader tells the members that stay of the new term, and 30 seeds of 30 hold. Having every doomed follower do so cost 39 of 300 shards their majority on a thin link.
+
+**Left,** found by reading: nobody tells that voter if its former leader is no longer a doomed member.

@@ -20,6 +20,8 @@ type carriage struct {
 	// copied is where the log ended when this member sent it, and written the last entry with a write, as the leader says.
 	copied  wire.LogEnd
 	written uint64
+	// mistaken means that it has led, and has not told the members that stay of its successor.
+	mistaken bool
 	// leaderless has until when each member that has asked for a leader is taken to have none.
 	leaderless map[cluster.NodeID]time.Duration
 }
@@ -55,6 +57,19 @@ func (c *carriage) needless(r *Replica, refused []cluster.NodeID) (nodes []clust
 		}
 	}
 	return nodes
+}
+
+// tellTerm has a member that stays ask for a leader, if it still takes this replica for that. An idle replica would not notice for minutes.
+func (c *carriage) tellTerm(r *Replica) {
+	if !c.mistaken || r.leader != nil || r.liveLeader() == 0 {
+		return
+	}
+	c.mistaken = false
+	for _, m := range r.state.Config.Members {
+		if p := r.host.Roster.Get(m.Node); !p.Silent() && p.Horizon() > r.host.self().Deadline.Add(parkAhead) && m.ID != r.election.lead {
+			r.send(&wire.ShardMessage{Kind: wire.AskLeader, To: m.ID, Term: r.Term()})
+		}
+	}
 }
 
 // hear takes in any message from a member.

@@ -63,6 +63,7 @@ func (s *salvage) tick(r *Replica) {
 	}
 	choice := *s
 	if led {
+		r.carriage.tellTerm(r)
 		choice.refused = append(r.carriage.needless(r, s.refused), s.refused...)
 	}
 	heirs := choice.heirs(h.Roster, r.shard, c, h.self().Deadline, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))

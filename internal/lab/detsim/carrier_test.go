@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,17 +127,50 @@ func TestTheLastCopiesLeaveToAMachineWithStaleOnes(t *testing.T) {
 				w.pass(6 * time.Second)
 				(&stage{world: w}).takeWithNotice(30*time.Second, old...)
 				w.pass(25 * time.Second)
-				for _, shard := range w.shards() {
-					r, acked := last.replicas[shard], w.ledger(shard).acked
-					if w.ledger(shard).newest().On(old[seed%5].id) == nil && r != nil {
-						continue // no holder of the shard reaches it
-					} else if r == nil {
-						t.Fatalf("a saved write died: shard %d has no copy", shard)
-					} else if f := r.replica.Facts(); (entryID{f.LastIndex, f.LastTerm}).before(acked) {
-						t.Fatalf("a saved write died: %+v was acknowledged under %s, and the last machine has %v", acked, configText(w.ledger(shard).newest()), r.replica)
-					}
-				}
+				w.mustHoldEveryWrite(t, last, old[seed%5])
 			})
 		})
+	}
+}
+
+// The voter that stays reaches only one machine, which hands its shards over. No word of that gets to its idle replicas.
+func TestTheLastCopiesLeaveToAVoterThatWaitsForAFormerLeader(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 5, 1, 120, func(w *world) {
+				w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 5, 100*time.Millisecond
+				w.foundAndSettle()
+				w.startTraffic()
+				carrier := w.leader(0)
+				rest := w.machinesWhere(func(m *machine) bool { return m != carrier })
+				last := pick(w, rest...)
+				rest = slices.DeleteFunc(rest, func(m *machine) bool { return m == last })
+				w.network.cuts = append(w.network.cuts, &cut{inside: []*host{&last.host}, outside: hostsOf(rest), in: true, out: true})
+				w.pass(4 * time.Second)
+				for _, shard := range w.shards() {
+					if w.leader(shard) == carrier {
+						w.sendOrder(carrier, shard, wire.MoveLeader, rest[0].id, 0)
+						w.pass(20 * time.Millisecond)
+					}
+				}
+				w.pass(2 * time.Second)
+				(&stage{world: w}).takeWithNotice(30*time.Second, append(rest, carrier)...)
+				w.pass(25 * time.Second)
+				w.mustHoldEveryWrite(t, last, carrier)
+			})
+		})
+	}
+}
+
+// mustHoldEveryWrite requires that of the last machine, for each shard of the only one that reaches it.
+func (w *world) mustHoldEveryWrite(t *testing.T, last, carrier *machine) {
+	for _, shard := range w.shards() {
+		switch r, l := last.replicas[shard], w.ledger(shard); {
+		case r == nil:
+			t.Fatalf("a saved write died: shard %d has no copy", shard)
+		case l.newest().On(carrier.id) != nil && (entryID{r.replica.Facts().LastIndex, r.replica.Facts().LastTerm}).before(l.acked):
+			t.Fatalf("a saved write died: %+v was acknowledged under %s, and the last machine has %v", l.acked, configText(l.newest()), r.replica)
+		}
 	}
 }
