@@ -164,9 +164,15 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 	if err := o.checkVacant(ctx, to); err != nil {
 		return err
 	}
+	if err := o.checkUnpruned(ctx, to); err != nil {
+		return err
+	}
 	if m.Finished = time.Now().UTC(); failure == nil {
 		m.Cut = nil
-		return m.publish(ctx, to, o)
+		if err := m.publish(ctx, to, o); err != nil {
+			return err
+		}
+		return o.checkUnpruned(ctx, to)
 	}
 	if err := m.write(ctx, to, progressName, o); err != nil {
 		return err

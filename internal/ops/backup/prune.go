@@ -81,10 +81,11 @@ func (p *Pruning) keep(ctx context.Context, number int, describe func(*Manifest)
 // It returns how many files it has deleted beside those.
 func (p *Pruning) Apply(ctx context.Context) (deleted int, err error) {
 	for _, folder := range p.Doomed {
-		for _, name := range []string{progressName, manifestName} {
-			if err := p.remove(ctx, p.Folder(folder), name); err != nil {
-				return 0, err
-			}
+		if err := p.remove(ctx, p.Folder(folder), unprunedName); err != nil {
+			return 0, err
+		}
+		if err := p.removeManifests(ctx, p.Folder(folder)); err != nil {
+			return 0, err
 		}
 	}
 	for _, folder := range p.Doomed {
@@ -93,6 +94,13 @@ func (p *Pruning) Apply(ctx context.Context) (deleted int, err error) {
 		}
 	}
 	return deleted, nil
+}
+
+func (o *Options) removeManifests(ctx context.Context, folder Storage) error {
+	if err := o.remove(ctx, folder, progressName); err != nil {
+		return err
+	}
+	return o.remove(ctx, folder, manifestName)
 }
 
 // empty deletes what is not needed of a folder, and reports whether that was all of it.

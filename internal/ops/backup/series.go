@@ -18,6 +18,8 @@ const (
 	seriesName = "series"
 	// claimPrefix and a number name a file by which a backup keeps the one that it builds on from being pruned.
 	claimPrefix = "builds-on-"
+	// unprunedName is the first file that a backup writes in its folder, and the first that pruning deletes there.
+	unprunedName = "unpruned"
 )
 
 type series struct {
@@ -71,6 +73,9 @@ func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Stora
 		return nil, nil, err
 	}
 	all, whole, err := s.survey(ctx, 1)
+	if err == nil {
+		err = s.mark(ctx, all)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -78,8 +83,8 @@ func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Stora
 	if !resume || number == first(whole) {
 		number++
 	}
-	if len(whole) == 0 {
-		return s.folder(number), nil, s.put(ctx, s.Storage, seriesName, strings.NewReader("These backups share files. Delete old ones only with `spotkv prune`.\n"))
+	if err := s.put(ctx, s.folder(number), unprunedName, strings.NewReader("")); err != nil || len(whole) == 0 {
+		return s.folder(number), nil, err
 	}
 	// Pruning looks for manifests and then for claims, and this does the reverse. So either that sees
 	// the claim, or this sees the newer backup for whose sake that deletes the claimed one.
@@ -96,6 +101,28 @@ func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Stora
 			return s.folder(number), bases, err
 		}
 	}
+}
+
+// mark makes the place a series, unless it has numbered folders of something else, which pruning would delete.
+func (s series) mark(ctx context.Context, folders []int) error {
+	if found, err := s.exists(ctx, s.Storage, seriesName); err != nil || found {
+		return err
+	} else if len(folders) > 0 {
+		return fmt.Errorf("%s has a folder %s that is of no series, and `spotkv prune` would delete it: give the series a place of its own", s.Storage, folderName(folders[0]))
+	}
+	return s.put(ctx, s.Storage, seriesName, strings.NewReader("These backups share files. Delete old ones only with `spotkv prune`.\n"))
+}
+
+// checkUnpruned withdraws the manifest of a backup of a series, and fails, if pruning has begun on its folder.
+// Pruning that begins later deletes the manifest itself, before any data.
+func (o *Options) checkUnpruned(ctx context.Context, folder Storage) error {
+	if !o.Incremental {
+		return nil
+	}
+	if found, err := o.exists(ctx, folder, unprunedName); err != nil || found {
+		return err
+	}
+	return errors.Join(fmt.Errorf("%s was pruned, since a backup that began later had finished first", folder), o.removeManifests(ctx, folder))
 }
 
 // basesIn returns each shard's files in one backup, as any other folder names them.

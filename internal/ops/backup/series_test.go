@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -207,4 +209,42 @@ func TestASeriesHasItsPlaceToItself(t *testing.T) {
 	wantError(t, err, "already holds a backup")
 	_, err = PlanPruning(context.Background(), single, 1, nil, testOptions)
 	wantError(t, err, "holds no series")
+}
+
+// Pruning would take such a folder for an abandoned backup.
+func TestNoSeriesBeginsBesideNumberedFolders(t *testing.T) {
+	invoices, dated := Dir(t.TempDir()), Dir(t.TempDir())
+	must(t, invoices.Put(t.Context(), "202612/invoice", strings.NewReader("paid")))
+	sample(t, dated.Folder("20270107"), "b")
+	for _, place := range []Dir{invoices, dated} {
+		_, _, err := seriesOptions.findPlace(t.Context(), place, sampleSpec, false)
+		wantError(t, err, "is of no series")
+	}
+}
+
+// beforeManifest calls a function just before a manifest is written.
+type beforeManifest struct {
+	Storage
+	do func()
+}
+
+func (b beforeManifest) Create(ctx context.Context, name string, content io.ReadSeeker) error {
+	if name == manifestName {
+		b.do()
+	}
+	return b.Storage.Create(ctx, name, content)
+}
+
+func TestABackupThatIsOvertakenAndPrunedFails(t *testing.T) {
+	place, s := Dir(t.TempDir()), newShop(100)
+	slow, _, err := seriesOptions.findPlace(t.Context(), place, sampleSpec, false)
+	must(t, err)
+	err = newManifest(sampleSpec).fill(t.Context(), copyOf(nil), beforeManifest{slow, func() {
+		s.begin(t, place)()
+		prune(t, place, 1)
+	}}, &seriesOptions)
+	wantError(t, err, "was pruned")
+	_, err = ReadAnyManifest(t.Context(), slow, testOptions)
+	wantError(t, err, "there is no backup there")
+	wantKeys(t, place, s.keys)
 }
