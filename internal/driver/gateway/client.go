@@ -246,17 +246,23 @@ func (c *client) writeReplies() {
 			err := c.write(out)
 			if err != nil {
 				c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
-				c.socket.Close()
 			}
 			c.do(func() {
 				if err != nil {
-					c.conn.Break()
+					c.drop()
 				}
 				c.conn.Wrote(out)
 				out = c.conn.Output()
 			})
 		}
 	}
+}
+
+// drop ends a connection in a turn, and reports whether its socket was still open.
+// That is closed last, since no other connection's look can find it afterwards.
+func (c *client) drop() bool {
+	c.conn.Break()
+	return c.socket.Close() == nil
 }
 
 func (c *client) write(out []byte) error {

@@ -105,12 +105,13 @@ func (h *hangups) each(visit func(id int64, closed bool)) {
 	}
 }
 
-// onSocket does nothing for a connection that is closed, or is not TCP.
-func onSocket(socket net.Conn, do func(fd int)) {
+// onSocket does nothing for a connection that is not TCP, or is closed at this end.
+func onSocket(socket net.Conn, do func(fd int)) (closed bool) {
 	if tcp, ok := socket.(syscall.Conn); ok {
 		raw, _ := tcp.SyscallConn() // fails only on a nil connection
-		_ = raw.Control(func(fd uintptr) { do(int(fd)) })
+		closed = raw.Control(func(fd uintptr) { do(int(fd)) }) != nil
 	}
+	return closed
 }
 
 // unreadBytes returns how much input the kernel holds, or zero if it does not say.
@@ -144,7 +145,7 @@ func segmentOf(socket net.Conn) (n int) {
 
 // trafficOf asks whether the socket is closed last, so that no reset passes for an acknowledgement.
 func trafficOf(socket net.Conn) (t conn.Traffic) {
-	onSocket(socket, func(fd int) {
+	closed := onSocket(socket, func(fd int) {
 		unread, inKnown := queuedBytes(fd, unix.SIOCINQ)
 		unacknowledged, outKnown := queuedBytes(fd, unix.SIOCOUTQ)
 		if info, ok := tcpInfo(fd); ok && inKnown && outKnown {
@@ -154,5 +155,6 @@ func trafficOf(socket net.Conn) (t conn.Traffic) {
 			}
 		}
 	})
+	t.Closed = t.Closed || closed
 	return t
 }

@@ -51,10 +51,10 @@ func (s *server) dropLargestHoarders() {
 		freed += found[n].bytes
 	}
 	for _, h := range found[:n] {
-		if h.socket.Close() == nil {
+		var open bool
+		if h.do(func() { open = h.drop() }); open {
 			s.dropped.Add(1)
 			s.Log.Warn("dropping a slow client, since memory is short", "addr", h.socket.RemoteAddr(), "name", h.conn.Name(), "bytes", h.bytes)
-			h.do(h.conn.Break)
 		}
 	}
 }
