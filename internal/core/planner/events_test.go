@@ -16,7 +16,7 @@ func TestTheLogTellsWhatHappenedToMachinesAndShards(t *testing.T) {
 		h.Name = string(rune('a' + i))
 	}
 	m.changed()
-	m.settle(time.Hour)
+	m.settle(2 * time.Minute)
 	var events EventLog
 	expect := func(patterns ...string) {
 		t.Helper()

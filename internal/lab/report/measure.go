@@ -216,15 +216,18 @@ func (h *Headline) measureSamples(samples []Sample) {
 func (h *Headline) measureBalance(machines []Machine) {
 	pools := map[string][]float64{}
 	var loads []float64
+	spot := 0
 	for _, m := range machines {
 		if !m.OnDemand {
+			spot++
 			pools[m.Pool] = append(pools[m.Pool], float64(m.Bytes))
 		}
 		if !m.OnDemand && m.Load > 0 {
 			loads = append(loads, m.Load)
 		}
 	}
-	h.LoadOverMean = maxOverMean(loads)
+	idleSeats := max(spot/6*3-len(loads), 0) // every six machines have a team of three
+	h.LoadOverMean = maxOverMean(append(loads, make([]float64, idleSeats)...))
 	for _, bytes := range pools {
 		if skew := maxOverMean(bytes); skew != nil && (h.BytesOverMean == nil || *skew > *h.BytesOverMean) {
 			h.BytesOverMean = skew
