@@ -25,6 +25,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [After a pool is replaced, a fifth copy may wait two minutes for a zone](replacement-waits-for-a-zone.md)
 - [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
+- [An incremental backup inherits a damaged file, and exits with 0](series-inherits-damage.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
@@ -186,6 +187,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`precheck` ignored `SIGINT` and `SIGTERM`](precheck-ignores-signals.md)
 - [Probes of the disk made an emptied node's log grow](probes-grow-the-log.md)
 - [Promotions crowded a zone or a family](promotion-crowds.md)
+- [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
 - [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
