@@ -6,14 +6,15 @@ import "testing"
 func TestCarriedPollMutants(t *testing.T) {
 	t.Parallel()
 	const carriedFile = "core/replica/serve/carried.go"
-	stale := catcher{"core/replica", "^TestStoriesOfReadsWithCarriedPolls$", "GET k: old, by a quorum read"}
+	stale := catcher{"core/replica", "^TestStoriesOfReadsWithCarriedPolls$/^read_behind_a_write$", "GET k: old, by a quorum read"}
 	for name, m := range map[string]struct {
 		catcher
 		edit
 	}{
 		"a carrier answers for the others": {stale, edit{carriedFile, "f.Out.Request(p.Contact(), &next)", `if s := f.host.Shard(q.Shard); s != nil {
+				whole = false
 				own, _ := s.group.Attest(next.Poll.Bucket)
-				f.Out.Reply(cluster.Contact{ID: q.from}, &wire.Reply{Seq: q.Seq, From: to, Status: wire.Attested, Attestation: own})
+				f.sendReply(q.from, &wire.Reply{Seq: q.Seq, From: to, Status: wire.Attested, Attestation: own})
 			}`}},
 		"a carrier asks about other keys": {stale, edit{carriedFile, "Bucket: q.Poll.Bucket}", "Bucket: q.Poll.Bucket%wire.Buckets + 1}"}},
 		"every answer counts as the carrier's": {story("carried_polls", "1 carried, 1 with a second try"),
