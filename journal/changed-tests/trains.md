@@ -10,3 +10,4 @@
 | `gateway`: three tests of short pipelines that go in turn, in `haste_test.go` and the open bugs | Any cluster | A cluster below format 6 | Plain commands go in turn only there. Limits and replies are unchanged |
 | `gateway`: `TestWritesAreAnsweredWithinOneHold` | Every call that names `stalls` takes 2 s. A transaction on shards that take 2 s is refused | That shard stalls for 2 s. The transaction is served, and refused below format 6 | The same limit of 3 s, and two more cases |
 | Plants in `transactions_test.go` | Ranks and convoys | The same bugs in tickets and trains, and 14 more | Each is caught |
+| The plant "a train that goes on with a member that has left" | Caught if a seed of `TestTrainsKeepEachPipelineInOrder` happened to show the late write in a history | Caught by `txn`: `TestATrainGoesWithoutAMemberThatWasGivenUpInTheYard` | The plant and the simulated test are unchanged. The new test sets the case up in every run, and requires that the write is refused and absent |

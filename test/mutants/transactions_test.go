@@ -114,10 +114,6 @@ var transactionMutants = []struct {
 		{"redis/txn/job.go", "case j.run.left():\n\t\treturn errLeft", "case false:\n\t\treturn errLeft"},
 		{attemptFile, "q.kind == wire.Try && a.run.left()", "false"},
 	}},
-	{"a train that goes on with a member that has left", "TestTrainsKeepEachPipelineInOrder", notSerializable, []edit{
-		{"redis/txn/train.go", "member.run.left() {", "false {"},
-		{"redis/txn/job.go", "member.obstacle(); err != nil {", "member.obstacle(); err != nil && !member.run.left() {"},
-	}},
 	{"a batch of a pipeline that runs backwards", "", notSerializable, []edit{
 		{"redis/txn/places.go", "j.plan = newPlan(", "if len(j.items) == 2 {\nslices.Reverse(j.items)\n}\nj.plan = newPlan("},
 	}},
@@ -174,4 +170,10 @@ func TestTransactionMutants(t *testing.T) {
 			}
 		})
 	}
+	t.Run("a train that goes on with a member that has left", func(t *testing.T) {
+		t.Parallel()
+		catcher{"redis/txn", "TestATrainGoesWithoutAMemberThatWasGivenUpInTheYard", "a member that had left was carried"}.catch(t,
+			edit{"redis/txn/train.go", "member.run.left() {", "false {"},
+			edit{"redis/txn/job.go", "member.obstacle(); err != nil {", "member.obstacle(); err != nil && !member.run.left() {"})
+	})
 }
