@@ -21,7 +21,8 @@ SHARDS, GATEWAYS, CELLS = 96, int(os.environ.get("GATEWAYS", 4)), int(os.environ
 
 class Troubles:
     def __init__(self):
-        self.fleet, self.ports, self.numbers = Fleet("--term-notice", "15s" if "park" in MODES else "30s"), [free_port() for _ in range(GATEWAYS)], iter(range(1, 1000))
+        self.fleet = Fleet("--term-notice", "15s") if "park" in MODES else Fleet()
+        self.ports, self.numbers = [free_port() for _ in range(GATEWAYS)], iter(range(1, 1000))
         self.over, self.starting, self.killed_at, self.taken, self.failures = threading.Event(), threading.Lock(), [], [], []
         self.old_gateways, self.risen = (1, 3) if "upgrade" in MODES else (), "upgrade" not in MODES
         need(OLD or not self.old_gateways, "PREVIOUS_SPOTKV must name the release ce999f9")
