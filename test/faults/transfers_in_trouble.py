@@ -170,7 +170,8 @@ class Troubles:
             with self.starting:
                 self.fleet.restart(name)
             self.heal()
-        expect(within(60, lambda: format_of(Client(self.ports[0])) >= 6), "the format did not rise")
+        for g in set(range(GATEWAYS)) - set(self.old_gateways):
+            expect(within(60, lambda: Client(self.ports[g])("ONCE", g, "SET", "risen", 1) == "OK"), "the format did not rise")
         self.note("the format rose")
         self.risen = True
         time.sleep(15)
