@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	errNotKept = errors.New("the replica has not kept the shard as it was when the backup began")
-	errCutLost = errors.New("the shard is no longer to be had as it was when the backup began")
+	errNotKept   = errors.New("the replica has not kept the shard as it was when the backup began")
+	errCutLost   = errors.New("the shard is no longer to be had as it was when the backup began")
+	errUnsettled = errors.New("the shard has a transaction that is not settled yet")
 )
 
 // atOneCut runs a backup or an export at a cut, and again at a new one if a shard has lost that.
@@ -187,17 +188,17 @@ func (r *reader) confirm(ctx context.Context, o *Options) error {
 	group.SetLimit(max(o.Parallel, 1))
 	for _, shard := range slices.Sorted(maps.Keys(untold)) {
 		group.Go(func() error {
-			var state replica.State
 			err := o.retry(ctx, func(err error) bool { return !isFinal(err) }, func() error {
+				var state replica.State
 				reply, _, err := r.askCut(ctx, shard)
 				if err == nil && reply.Outcome != wire.StepUnsupported {
 					state, err = r.stateBefore(ctx, shard)
 				}
-				return err
+				if err != nil {
+					return err
+				}
+				return r.confirmState(ctx, &state, untold[shard])
 			})
-			if err == nil && state.Ledger.Txns.Cuts().LastStep != untold[shard] {
-				err = errCutLost
-			}
 			if err != nil {
 				return fmt.Errorf("confirm the copy of shard %d: %w", shard, err)
 			}
@@ -205,6 +206,26 @@ func (r *reader) confirm(ctx context.Context, o *Options) error {
 		})
 	}
 	return group.Wait()
+}
+
+// confirmState checks one such shard's state against its last step when it was read. Only hearing of the cut would have
+// frozen its tries. So a train that the backup has for its tries alone could still be recalled, until the shards have settled it.
+func (r *reader) confirmState(ctx context.Context, state *replica.State, lastStep uint64) error {
+	if state.Ledger.Txns.Cuts().LastStep != lastStep {
+		return errCutLost
+	}
+	for _, txn := range state.Ledger.Txns.All() {
+		if !txn.Is(wire.Try) || txn.Frozen {
+			continue
+		}
+		if err := r.consult(ctx, []cluster.ShardID{txn.Home}); err != nil {
+			return err
+		}
+		if r.decided(txn) && !r.decisionsOf(txn.Home)[txn.ID].Decided() {
+			return errUnsettled
+		}
+	}
+	return nil
 }
 
 // dismiss lets the replicas drop what they have kept. One that does not hear of it does so within a day.
