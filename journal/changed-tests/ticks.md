@@ -5,3 +5,6 @@
 | `TestADatagramKeepsItsHeaderWithoutRepeatingIt` | The header arrives as it was given | With the `Sent` and `Tick` that the transport has set | Every field is still compared |
 | The plant "hedges by a fixed time and without a budget" | | Follows its line, which has one more term | It replaces the whole expression, as before |
 | The simulation's seeds | No process ticks | In a third of them, each does for two thirds of the time | No draw, check or limit has changed |
+
+`TestNoWriteToADeletedDirectoryIsDone` runs on a fake clock, where the process's poller cannot wake it, and so crashed now and then. It now writes by a thread.
+`TestNoWriteToADeletedFileIsDone` still makes the same demand of the kernel's background writes.

@@ -15,6 +15,9 @@ import (
 func eventsOf(p, subscriber *peer, args, marks []string) (events []string) {
 	_ = subscriber.SetDeadline(time.Now().Add(patient))
 	p.do(args...)
+	for _, word := range args[1:min(len(args), 9)] {
+		p.do("type", word) // a command across shards is answered before its keys' locks end, and a read waits for that
+	}
 	for _, mark := range marks {
 		p.do("set", mark, "1")
 	}

@@ -53,7 +53,9 @@ func writeToADeletedDirectory(t *testing.T) {
 			"log":      func(o *opened, done func()) { o.Append(record(1, 10), done) },
 			"manifest": func(o *opened, done func()) { o.SaveIdentity([]byte("identity"), done) },
 		} {
-			o := must2(tryOpen(t, vfs.Default, t.TempDir(), smallStore))
+			options := smallStore
+			options.newDirect = func() *directWriter { return nil } // the process's poller cannot wake a goroutine in a bubble
+			o := must2(tryOpen(t, vfs.Default, t.TempDir(), options))
 			synctest.Wait()                                       // or the making of the next segment would fail first
 			must(t, os.Rename(o.dir.data(), o.dir.data()+".old")) // so that the store adds no file to it meanwhile
 			must(t, harm(o.dir.data()))
