@@ -93,6 +93,13 @@ func TestTheOnlyRoomForARescueIsThatOfASpareCopy(t *testing.T) {
 			if len(bare) != 1 {
 				t.Fatalf("%d shards have no spare copy", len(bare))
 			}
+			// A planner's own reports cross no network. So a fourth machine plans, which has room for nothing.
+			facts := last[0].facts
+			facts.Addr, facts.OnDemand, facts.Capacity = "", true, 1
+			s.addMachine(facts)
+			if s.pass(5 * time.Second); slices.Contains(last, w.plannerOf(0)) {
+				t.Fatal("the fourth machine does not plan")
+			}
 			var room int64
 			w.watchControl(func(_, _ *host, c wire.Control) {
 				if report, ok := c.(*wire.Report); ok {
