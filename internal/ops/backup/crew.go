@@ -19,7 +19,7 @@ const (
 	tasksPerNode = 2
 	// queuedPerNode is how many shards are handed out ahead, so that no node stands idle.
 	queuedPerNode = 2 * tasksPerNode
-	// nodePatience is how long a node keeps trying, before the command asks another.
+	// nodePatience is the longest that a node keeps trying, before the command asks another.
 	nodePatience = 5 * time.Second
 )
 
@@ -109,7 +109,7 @@ func (c *crew) run(ctx context.Context, m *cluster.Machine, t *task, heed listen
 	l := newLine(ctx, conn)
 	defer l.close()
 	t.Version, t.Cluster, t.Place = taskVersion, c.cluster.Spec().ID, c.bucket.address()
-	t.Patience, t.Incremental = min(c.options.Patience, nodePatience), c.options.Incremental
+	t.Patience, t.Incremental = min(c.options.Patience/4, nodePatience), c.options.Incremental
 	for answer := (message{Task: t}); ; {
 		said, err := l.ask(answer)
 		switch answer = (message{}); {

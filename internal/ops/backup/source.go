@@ -160,6 +160,9 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 			if notKept++; notKept == len(holding.Voters) {
 				return errCutLost
 			}
+		case isPassing(err): // the others would most likely fare no better, so this counts against the patience now
+			r.shun(m)
+			return fmt.Errorf("from %s: %w", admin.Label(m), err)
 		case errors.Is(err, snapshot.ErrBusy):
 			busy = fmt.Errorf("from %s: %w", admin.Label(m), err)
 		case !errors.Is(err, snapshot.ErrRefused):

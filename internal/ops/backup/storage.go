@@ -34,7 +34,11 @@ type passingError struct{ error }
 
 func (e passingError) Unwrap() error { return e.error }
 
-func isPassing(err error) bool { return errors.As(err, new(passingError)) }
+var errPassing = errors.New("the place is unavailable for now")
+
+func (passingError) Is(target error) bool { return target == errPassing }
+
+func isPassing(err error) bool { return errors.Is(err, errPassing) }
 
 // put writes a file, with patience.
 func (o *Options) put(ctx context.Context, to Storage, name string, content io.ReadSeeker) error {
