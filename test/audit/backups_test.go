@@ -12,7 +12,7 @@ import (
 // Machines crash and pause while backups are taken amid transfers. Each backup that says it is whole must have whole transactions.
 func TestBackupsAmidFaults(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "--nodes", "6")
+	c := startCluster(t, "--nodes", "5", "--pools", "5")
 	b := openBank(t, c.addr)
 	stop := keepActing(t, []string{c.addr, c.addr, c.addr}, b.act)
 	began := map[string]time.Time{}

@@ -66,7 +66,7 @@ func anyPatience() time.Duration {
 
 // Impatient clients use the tags of one shard, while their writes are held up at each stage of the way.
 func TestGivenUpWrites(t *testing.T) {
-	c := startSmallSpread(t, "--slow-disk", "spot-1,spot-2,spot-3,spot-4,spot-5,spot-6")
+	c := startSmallSpread(t, "--slow-disk", allOfSmall)
 	var target, judged atomic.Int64
 	var stopped atomic.Bool
 	var clients sync.WaitGroup
@@ -107,7 +107,8 @@ func TestGivenUpWrites(t *testing.T) {
 			return c.sever(cmd(leader), slices.Concat(c.ids("gateway"), c.ids("on-demand")))
 		},
 	} {
-		leader, followers := c.votersOf(func() int { return tag })
+		tag-- // it takes the next one whose anchor hosts no gateway
+		leader, followers := c.votersOf(func() int { tag = (tag + 1) % tags; return tag })
 		target.Store(int64(tag))
 		time.Sleep(500 * time.Millisecond)
 		undo := hindrance(leader, followers)

@@ -11,6 +11,8 @@ import (
 	"time"
 )
 
+const allOfSmall = "spot-1,spot-2,spot-3,spot-4,spot-5,spot-6,on-demand-1,on-demand-2,on-demand-3,on-demand-4,on-demand-5"
+
 // With six spot machines, each is a voter of most shards, so a fault meets most hot keys.
 func startSmallSpread(t *testing.T, flags ...string) *spread {
 	t.Parallel()
@@ -55,7 +57,7 @@ func TestSharedKeysPausesAndKills(t *testing.T) {
 
 // Replicas that lag are the ones that could serve a stale value.
 func TestSharedKeysSlowMachines(t *testing.T) {
-	c := startSmallSpread(t, "--slow-disk", "spot-1,spot-2,spot-3,spot-4,spot-5,spot-6")
+	c := startSmallSpread(t, "--slow-disk", allOfSmall)
 	for _, way := range []string{"--delay 40ms", "--delay 300ms", "--loss 0.1", "--cpu 0.05", "--disk-pause 400ms", "--disk-delay 30ms"} {
 		leader, followers := c.voters()
 		for _, victims := range [][]string{followers[:2], {leader}} {

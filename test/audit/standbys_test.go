@@ -75,10 +75,16 @@ func withAndWithoutStandbys(t *testing.T, test func(t *testing.T, setting string
 	}
 }
 
-// sixCopies returns where a tag lives in a cluster of six spot machines, where the one that is no voter has its standby.
+// startSixCopies has five spot machines, which hold each shard's standby and all its voters but the anchor.
+func startSixCopies(t *testing.T, flags ...string) *spread {
+	t.Parallel()
+	return startSpread(t, append(flags, "--nodes", "5", "--pools", "5")...)
+}
+
+// sixCopies returns where a tag lives in a cluster of five spot machines, where the one that is no voter has its standby.
 func (c *cluster) sixCopies(tag int) (leader string, followers []string, standby string) {
 	c.awaitStandbys(shards)
-	await(c.t, "five voters on spot machines", time.Minute, func() bool {
+	await(c.t, "an anchor and four voters on spot machines", time.Minute, func() bool {
 		p := c.locate(tag)
 		others := without(c.ids("spot"), p.Voters...)
 		if len(p.Voters) != 5 || len(others) != 1 {
@@ -101,7 +107,7 @@ func (c *cluster) awaitPromotion(tag int, standby, voter string) {
 // Three of six machines are lost in turn. Each time the standbys take over with no rows copied, and are then rebuilt.
 func TestStandbysTakeOver(t *testing.T) {
 	const replaceAfter = 12 * time.Second
-	c := startSmallSpread(t, "--replace-after", replaceAfter.String())
+	c := startSixCopies(t, "--replace-after", replaceAfter.String())
 	c.startBallast(30_000).rest.Store(int64(time.Second))
 	for _, notice := range []time.Duration{10 * time.Second, 0, time.Second} {
 		tag := c.hot.anyTag()
@@ -132,7 +138,7 @@ func TestStandbysTakeOver(t *testing.T) {
 
 // A leader falls silent until its standby has replaced it. It returns as the standby, and the next round promotes it again.
 func TestSilentVoterReturnsAsStandby(t *testing.T) {
-	c := startSmallSpread(t)
+	c := startSixCopies(t)
 	c.startBallast(50_000).stop()
 	tag := c.hot.anyTag()
 	for round, fault := range [][2]string{{"pause", "resume"}, {"cut", "heal"}, {"crash", "restart"}, {"power-off", "restart"}, {"old disk", "restart"}, {"pause", "resume"}} {
@@ -162,7 +168,7 @@ func TestSilentVoterReturnsAsStandby(t *testing.T) {
 
 // The standby is behind, or on an old disk, at the moment that it is needed.
 func TestStandbyIsUnfit(t *testing.T) {
-	c := startSmallSpread(t)
+	c := startSixCopies(t)
 	for _, spoil := range []func(standby string) (release func()){
 		func(id string) func() { c.do("cut", id); return func() { c.do("heal", id) } },
 		func(id string) func() {
@@ -194,7 +200,7 @@ func TestStandbyIsUnfit(t *testing.T) {
 
 // A leader, a follower and the standby are three copies in three pools, but no majority.
 func TestStandbyCountsForNothing(t *testing.T) {
-	c := startSmallSpread(t)
+	c := startSixCopies(t)
 	for tag, fault := range [][2]string{{"cut", "heal"}, {"crash", "restart"}} {
 		_, followers, _ := c.sixCopies(tag)
 		c.do(fault[0], followers[:3]...)
