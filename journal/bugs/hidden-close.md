@@ -35,3 +35,13 @@ The old write starts no later than the close arrives, or the writes before it on
 **Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestABacklogHoldsWritesBackUntilInputIsCalm`, `TestACloseBehindALargeWriteCounts`;
 `test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.
 `close_held_back.py` shows what is left behind a proxy, and is expected to fail.
+
+## A socket that the gateway had closed
+
+On a crowded machine `closed_at_random.py` still lost a write, unordered: in 2 of 500 tries at `f468f6b`, and 1 of 500 with trains and ticks.
+
+When a write of replies failed, the writer closed the socket, and only then told the connection. In between, the kernel's figures for it read as zero.
+A probe took that for replies that were all acknowledged, and started the next writes. The connection is now told first, and a socket that is closed at this end counts as closed.
+
+The cause is from reading. With a pause of 2 ms put in before the connection is told, the old code lost a write in 3 of 150 tries, and the new in none of 150. Without one, the new lost none in 1,200.
+`TestWritesAreGivenUpBeforeABrokenSocketIsClosed` and `TestASocketThatTheGatewayHasClosedCountsAsClosed` fail without the fix.

@@ -42,6 +42,7 @@ def story():
     began = time.time()
     expect(within(150, lambda: m.status()["shards"]["by_safe_copies"][5] == shards), f"150 s after the new machines came: {m.health()}")
     outcome = f"all {shards} shards outlived spot, and had five voters after {time.time() - began:.0f} s"
+    expect(within(max(began + 150 - time.time(), 1), m.healthy), f"{outcome}, but after 150 s: {m.health()}")
     return f"{outcome}; {m.seen()}; {m.verdict()}" if notice else outcome
 
 

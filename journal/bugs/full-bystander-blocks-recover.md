@@ -1,0 +1,13 @@
+# An idle machine with a full disk blocked `recover` once (open)
+
+**Found by** `test/faults/survivor_disk_blocks_recover.py`, on a crowded machine, after teams and anchors came.
+
+**How it showed.** `recover` said "fence on od1: no answer", though that machine was meant to hold nothing. Once its node was stopped, as the error advises, `recover` exited with 0.
+It did not show in 11 more runs, four of which had pauses between the deaths.
+
+**Cause.** Not traced. Either the machine had a replica of the shard, or no machine answered the fence. In 17 of 17 fresh clusters it was given none in its first two seconds.
+`hasPart` counts even a replica that still waits for its first copy.
+
+**Fix.** None.
+
+**Test.** That check, which seldom fails.
