@@ -1,6 +1,6 @@
 # A second reading of the tests that teams and trains changed
 
-A model-made review, by a reader who wrote none of the changes. It compared the tests, fault checks, planted bugs and limits of `f468f6b` with those of `a4bef34`,
+A model-made review, by a reader who wrote none of the changes. It compared the tests, fault checks, planted bugs and limits of `f468f6b` with those of `090e0cb`,
 and the result with the other files here. It ran no planted bug again. It did not read new test files, or the client libraries' Python and JavaScript workloads.
 
 What is not named below is as strict as it claims.
@@ -31,6 +31,10 @@ What is not named below is as strict as it claims.
 - `TestThePlannerForgetsARebuildThatHasEnded` lost its check of the copysets, which are gone.
 - `TestTheWordsOfACommandThatWaitsCountAsMemory` counts the commands that reach a shard, where it counted those that succeed.
 - `FuzzSession` leaves out the new commands that block or subscribe.
+- The audit's stories of standbys have five spot machines and an anchor, where they had six. Their faults, times and checks are the same.
+- The comparison of events first waits for a command's locks to end. Order is promised only for each key, and that is still compared.
+- The test of a deleted directory goes without direct writes. `TestNoWriteToADeletedFileIsDone` still has them.
+- Planted bugs in carried polls and spare copies are caught by more pointed tests.
 
 ## Earlier changes
 
