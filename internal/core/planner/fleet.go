@@ -34,6 +34,8 @@ type machine struct {
 	team *team
 	// joined is when it appeared, or zero if it was here before the planner.
 	joined time.Duration
+	// knownAgainAt is when its record will have caught up, after a silence.
+	knownAgainAt time.Duration
 	// ailingSince is zero unless it is ailing.
 	ailingSince time.Duration
 	// answeringSince is when its last silence ended, or the planner first saw it.
@@ -180,6 +182,9 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 	}
 	if m.silent() && row.SilentSince == 0 {
 		m.answeringSince = p.now
+	}
+	if m.Pool != "" && m.SilentSince != 0 && row.SilentSince == 0 {
+		m.knownAgainAt = p.now + 2*wire.ReportInterval
 	}
 	m.ailingSince = p.since(m.ailingSince, row.Ailing)
 	m.Machine, m.listed = *row, true

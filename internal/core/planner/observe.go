@@ -58,8 +58,8 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		ack.WantFull, ack.Seq, m.askedAt = true, r.Seq, p.now
 	}
 	judge := func(stray wire.Stray) {
-		// It is kept while its shard takes no writes: a recovery may need it.
-		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded {
+		// It is kept while its shard takes no writes, or has no copy that lasts as long: a recovery may need it.
+		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded && s.lastsAsLongAs(m, p.now) {
 			ack.Removed = append(ack.Removed, stray)
 		}
 	}
@@ -77,6 +77,18 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		return nil
 	}
 	return new(ack)
+}
+
+// lastsAsLongAs reports whether a whole copy is on a machine that is taken no sooner than another.
+// One that has only just begun to answer does not count, since its notice may still be on its way.
+func (s *shard) lastsAsLongAs(other *machine, now time.Duration) bool {
+	for i, m := range s.nodes {
+		known := !m.silent() && now >= m.knownAgainAt
+		if known && !s.behind.Has(i) && (!m.Doomed() || (other.Doomed() && m.Deadline >= other.Deadline)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Planner) observeStray(from *machine, stray wire.Stray) {

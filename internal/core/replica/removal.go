@@ -1,17 +1,19 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// A removed replica is deleted only once its shard can save writes without it.
+// A removed replica is deleted only once its shard can save writes without it, and has a member that lasts as long.
 // Until then, as after a recovery or while the shard is parked, its rows may be
 // the last that a further loss leaves, and so it is kept for a recovery to find.
 
 // removalNotice tells a former member that it has been removed, and whether to keep its rows.
-func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
-	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able)) && !carried(r.leader)
+func (r *Replica) removalNotice(to cluster.ReplicaID, on cluster.NodeID) *wire.ShardMessage {
+	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able)) && !carried(r.leader) && outlastedByMember(r.leader, on)
 	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
 	if r.leader != nil {
 		notice.Term = r.Term()
@@ -23,6 +25,13 @@ func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 		notice.Hint = uint64(r.ID())
 	}
 	return notice
+}
+
+// outlastedByMember reports whether a whole copy is on a machine that is taken no sooner than another.
+func outlastedByMember(l *leader, node cluster.NodeID) bool {
+	h := l.r.host
+	due := h.deadline(h.Roster.Get(node))
+	return h.deadline(h.self()) >= due || slices.ContainsFunc(l.followers, func(f follower) bool { return l.caughtUp(&f) && h.deadline(f.peer) >= due })
 }
 
 func (r *Replica) onRemoved(notice *wire.ShardMessage) {

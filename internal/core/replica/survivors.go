@@ -51,6 +51,8 @@ type survivors struct {
 	// Following ones take the log, and copying ones have yet to catch up from a snapshot.
 	// Those that are away may be restarting, or have a full link.
 	following, copying, away cluster.MemberSet
+	// voterAway means that one of those has a whole copy.
+	voterAway bool
 	// durable is the most of the log that one has, and coming the most that one has or is fetching.
 	durable, coming uint64
 }
@@ -68,7 +70,7 @@ func survivorsOf(l *leader) (s survivors) {
 		has := max(f.match, f.trial.claimed)
 		switch s.durable = max(s.durable, has); {
 		case !f.storing():
-			s.away = s.away.With(i)
+			s.away, s.voterAway = s.away.With(i), s.voterAway || l.config().Members[i].Role != cluster.Learner
 		case f.move.Fetching():
 			s.copying, s.coming = s.copying.With(i), max(s.coming, f.move.Least())
 		case f.move.Restoring() && !l.keepsUp(f):
@@ -83,11 +85,12 @@ func survivorsOf(l *leader) (s survivors) {
 
 func (s *survivors) timeLeft(h *Host) time.Duration { return max(s.due.Sub(h.time)-parkAhead, 0) }
 
-// missed reports whether all are away, and the shard must count on their return: no new copy is on its way,
-// and there is little time for one, or no machine.
+// missed reports whether the shard must count on the return of those that are away: there is little time for a new copy,
+// or no machine. One that is on its way may never end, so it does not make up for a voter.
 func (s *survivors) missed(h *Host) bool {
 	lasts := func(p *roster.Peer) bool { return !p.Silent() && p.Horizon() > s.due.Add(parkAhead) }
-	return s.away != 0 && s.following|s.copying == 0 && (s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Peers(), lasts))
+	return s.away != 0 && s.following == 0 && (s.copying == 0 || s.voterAway) &&
+		(s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Peers(), lasts))
 }
 
 // keptUpTo returns how much of the saved log may be answered.
@@ -124,8 +127,8 @@ func shortenCatchUps(l *leader) {
 // outrunsSurvivors reports whether a write must wait for the members that outlast the shard's majority.
 func outrunsSurvivors(l *leader) bool {
 	h, s := l.r.host, survivorsOf(l)
-	if s.following|s.copying == 0 {
-		return s.missed(h)
+	if missed := s.missed(h); missed || s.following|s.copying == 0 {
+		return missed
 	}
 	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * s.timeLeft(h).Seconds() / leadTime.Seconds()
 	return !s.following.Has(l.position(l.r.ID())) && float64(l.r.log.bytesAfter(s.coming, l.r.Applied())) >= lead
