@@ -12,6 +12,7 @@ Leaders and other nodes are killed, paused, starved, cut off in three ways, or r
 |---|---|---|---|
 | `--tick always` | 349,795 | 115 | 0 |
 | `--tick never` | 321,430 | 17 | 0 |
+| Either, drawn at each start | 423,707 | 55 | 0 |
 | Ticking, in an upgrade from `ce999f9`, with one gateway left on that | 429,128 | 258 | 0 |
 
 Few requests were refused, so this is no deep overload. The check has not been shown to catch a planted bug.
