@@ -82,6 +82,7 @@ func (c *carriage) hear(r *Replica, m *wire.ShardMessage) {
 			c.leaderless = map[cluster.NodeID]time.Duration{}
 		}
 		c.leaderless[r.nodeOf(m.From)] = r.now() + 2*strayAfter
+		r.salvage.rouse(r)
 	}
 }
 
@@ -112,6 +113,7 @@ func (c *carriage) begin(r *Replica) {
 	if c.since == 0 {
 		c.since = r.now()
 		c.spread(r)
+		r.salvage.rouse(r)
 	}
 }
 

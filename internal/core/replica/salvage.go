@@ -39,6 +39,8 @@ type salvage struct {
 	// votersAt is when voters may be asked next, unless a machine has said that the copy is wanted.
 	votersAt time.Duration
 	wanted   bool
+	// needless means that its shard had a leader when it last looked, and that no machine was worth an offer.
+	needless bool
 }
 
 // tick repeats the order to fetch the replica, to three machines. One that has
@@ -68,7 +70,7 @@ func (s *salvage) tick(r *Replica) {
 	}
 	heirs := choice.heirs(h.Roster, r.shard, c, h.self().Deadline, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
 	if len(heirs) == 0 {
-		*s = salvage{next: s.next, homeless: max(r.state.Ledger.Bytes, 1)}
+		*s = salvage{next: s.next, homeless: max(r.state.Ledger.Bytes, 1), needless: led && len(s.refused) == 0}
 		return
 	}
 	s.pending = true
@@ -87,6 +89,21 @@ func (s *salvage) tick(r *Replica) {
 			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
 			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
 		})
+	}
+}
+
+// rests reports whether an imperilled replica may sleep until upkeep or rouse: it has nothing to offer or tell, and a voter
+// stays. A wave imperils all of a node's replicas, and ticking them would take the processor from the handovers that save them.
+func rests(r *Replica) bool {
+	stays := func(m cluster.Member) bool { return m.Role == cluster.Voter && keeps(r.host.Roster.Get(m.Node)) }
+	return r.salvage.needless && r.carriage.since == 0 && (r.leader != nil || !r.carriage.mistaken) && slices.ContainsFunc(r.state.Config.Members, stays)
+}
+
+// rouse has a replica that found no offer worth making look again.
+func (s *salvage) rouse(r *Replica) {
+	if s.needless {
+		s.needless = false
+		r.doze()
 	}
 }
 

@@ -51,3 +51,27 @@ func TestNothingIsSalvagedBeforeFormat6(t *testing.T) {
 		t.Error("a copy was salvaged")
 	}
 }
+
+// A wave imperils thousands on a node, which has one processor for them and for its handovers.
+func TestDoomedReplicasSleepWhileAVoterStays(t *testing.T) {
+	w := newStory(t)
+	w.tell("cluster 5 5")
+	for _, m := range w.machines {
+		m.host.transfers.running = maxTransfers
+	}
+	w.tell("notice 60s 1 2 3 4", "wait 5s")
+	awake := 0
+	for range 100 {
+		w.run(lazyInterval)
+		for _, m := range w.machines[:4] {
+			if r := m.replica(); !imperilled(r) {
+				t.Fatalf("not imperilled: %v", r)
+			} else if r.activity != quiesced {
+				awake++
+			}
+		}
+	}
+	if awake > 80 {
+		t.Errorf("four replicas were awake for %d of their 400 lazy ticks", awake)
+	}
+}
