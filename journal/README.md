@@ -151,6 +151,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Planted bugs share one build](planting-in-one-build.md)
 - [An attempt to lose data in waves](waves-review.md)
 - [A review of running time, tokens and waiting reads](review-of-promises.md)
+- [An attempt to break trains and scripts across tags](trains-review.md)
+- [A test of the rewritten reads and writes, and of anchors](paths-review.md)
 - [A review of queues and of backups in a series](queues-and-backups-review.md)
 
 ## Figures of earlier releases

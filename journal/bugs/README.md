@@ -13,6 +13,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
+- [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
@@ -20,6 +21,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
 - [The last writes die if a shard's only new copy crashes while it catches up](only-new-copy-crashes.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
+- [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [After a pool is replaced, a fifth copy may wait two minutes for a zone](replacement-waits-for-a-zone.md)
@@ -29,6 +31,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
+- [With teams, repairs take longer and a wave moves twice its bytes](teams-repair-slowly.md)
 - [A long title in a password file is a password](title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
@@ -199,6 +202,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`recover` deleted a shard's last copies for one bad block each](recover-wipes-damaged.md)
 - [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
+- [A replaced anchor deleted the only copy that stayed](replaced-anchor-deletes-last-copy.md)
 - [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
 - [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
 - [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
@@ -283,6 +287,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The tests of datagrams failed by chance](udp-port-taken-in-tests.md)
 - [A restore took a failed, torn backup for whole](unconfirmed-backup-restores.md)
 - [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
+- [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](unmetered-parsing.md)
 - [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
 - [A standby that its leader could not reach was called up](unreachable-standby.md)
