@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -60,8 +61,13 @@ func inTeamFleets(t *testing.T, test func(*testing.T, *model)) {
 	}
 }
 
+var fullCells = flag.Bool("full-cells", false, "with -large, also take whole cells through ten waves, at over a minute a wave")
+
 func TestTeamsOutlastTenWaves(t *testing.T) {
 	inTeamFleets(t, func(t *testing.T, m *model) {
+		if len(m.hosts) > 100 && !*fullCells {
+			t.Skip("this needs -full-cells")
+		}
 		atMost(t, "prompt peers at first", m.promptPeers(), 2)
 		m.settle(time.Hour)
 		lost, skew, exposure := 0.0, peak(m.survivors(), used), m.exposure()
