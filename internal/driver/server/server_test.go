@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +30,12 @@ func (w *watched) Notify(n node.Notice) {
 	w.machine.Notify(n)
 }
 
-func (w *watched) Empty() bool { return !w.holding }
+func (w *watched) Empty() bool {
+	if w.empty != nil {
+		return w.empty()
+	}
+	return !w.holding
+}
 
 func (w *watched) Flush() time.Duration {
 	select {
@@ -65,6 +71,8 @@ type harness struct {
 	cancel  func()
 	// slowStop, if set, is closed by a Stop, which then never ends.
 	slowStop chan struct{}
+	// empty, if set, overrules holding.
+	empty func() bool
 }
 
 func start(t *testing.T, dir string, holding bool, seeds ...string) *harness {
@@ -158,6 +166,24 @@ func TestTerminate(t *testing.T) {
 			t.Fatalf("a termination can be withdrawn or outlived: %+v", notice)
 		}
 	}
+}
+
+// A planner that hears of the notice late may send a copy to a node that has just emptied.
+func TestAReplicaGainedWhileLingeringDelaysTheStop(t *testing.T) {
+	h := start(t, t.TempDir(), false)
+	defer h.stop(t)
+	next(t, h.started)
+	var gained, handedOver atomic.Bool
+	h.empty = func() bool { return !gained.Swap(true) || handedOver.Load() } // the copy comes after the first look
+	h.Terminate(time.Hour)
+	select {
+	case err := <-h.ended:
+		h.ended <- err
+		t.Fatal("it stopped with a replica, long before its deadline")
+	case <-time.After(4 * linger):
+	}
+	handedOver.Store(true)
+	h.ended <- next(t, h.ended)
 }
 
 // By then the mark is erased, so a stop that gave up on its record would count as a power loss.
