@@ -45,6 +45,7 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 	tree := t.TempDir()
 	f.check(os.CopyFS(tree, archive))
 	f.build(older, tree, "-buildvcs=false")
+	f.olderIsReleased = true
 	f.build(newer, thisTree)
 	f.upgradeUnderLoad(cluster.Format5, cluster.BuildFormats.Newest)
 }

@@ -65,10 +65,10 @@ var fullCells = flag.Bool("full-cells", false, "with -large, also take whole cel
 
 func TestTeamsOutlastTenWaves(t *testing.T) {
 	inTeamFleets(t, func(t *testing.T, m *model) {
-		if len(m.hosts) > 100 && !*fullCells {
-			t.Skip("this needs -full-cells")
-		}
 		atMost(t, "prompt peers at first", m.promptPeers(), 2)
+		if len(m.hosts) > 100 && !*fullCells {
+			t.Skip("the waves need -full-cells")
+		}
 		m.settle(time.Hour)
 		lost, skew, exposure := 0.0, peak(m.survivors(), used), m.exposure()
 		m.copied, m.crossed = 0, 0
