@@ -16,3 +16,5 @@ Neither changed test is as strict as before.
 
 The first is justified for the released binary, which cannot be fixed, and should be confined to it.
 The second trades coverage for time: run it with `-large -full-cells` before a release.
+
+After this review, the exemption was confined to the released binary, and to a stop before its deadline. The whole cells' check that needs no wave runs in CI again.

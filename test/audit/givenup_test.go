@@ -104,7 +104,7 @@ func TestGivenUpWrites(t *testing.T) {
 		func(_ string, f []string) func() { return fault("pause", "resume", f[:3]...) },
 		// The kernel delivers a gateway's writes long after it has gone another way.
 		func(leader string, _ []string) func() {
-			return c.sever(cmd(leader), slices.Concat(c.ids("gateway"), c.ids("on-demand")))
+			return c.sever(cmd(leader), without(slices.Concat(c.ids("gateway"), c.ids("on-demand")), leader))
 		},
 	} {
 		tag-- // it takes the next one whose anchor hosts no gateway
