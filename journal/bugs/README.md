@@ -6,6 +6,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 - [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
+- [A BullMQ queue without a tag is refused on an overloaded machine](bullmq-refused-on-a-busy-machine.md)
 - [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](busy-processors.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
