@@ -61,6 +61,8 @@ type Config struct {
 	Sealed bool `json:"sealed,omitempty"`
 	// Skipped has the ids that each recovery leapt over, the latest last.
 	Skipped IDRanges `json:"skipped,omitempty"`
+	// Depth says which hashes the shard owns: see Spec.Hashes. A split is the change that raises it. It needs Format6.
+	Depth Depth `json:"depth,omitempty"`
 }
 
 // IDRange is the replica ids from From up to, and without, To.

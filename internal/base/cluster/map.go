@@ -31,8 +31,7 @@ type Range struct {
 	HashRange
 	Shard ShardID
 	Cell  CellID
-	// Epoch counts the changes to the shard's hashes or cell since the cluster was founded.
-	Epoch uint16
+	Depth Depth
 }
 
 // Map says which shard owns each hash, and which cell holds each shard. Nothing else does: a shard's id says nothing of
@@ -73,8 +72,7 @@ func (s Spec) Map() Map {
 	m := Map{make([]Range, s.Shards), make([]uint32, s.Shards)}
 	last := uint64(math.MaxUint64)
 	for i := range slices.Backward(m.ranges) {
-		first, rest := bits.Div64(uint64(i), 0, uint64(s.Shards))
-		first += min(rest, 1)
+		first := s.firstHash(uint32(i))
 		m.ranges[i] = Range{HashRange: HashRange{first, last}, Shard: ShardID(i), Cell: CellID(i % max(int(s.Cells), 1))}
 		m.places[i], last = uint32(i)+1, first-1
 	}

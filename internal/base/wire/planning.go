@@ -119,6 +119,9 @@ const (
 	Promote
 	// Prefer puts Replica first among the members, which makes it prompt. Release 0.7 ignores it.
 	Prefer
+	// SplitShard halves the shard. The leader ignores it unless every member is well and caught up, and may give up, so repeat it.
+	// The child begins with the same members and Version, and is reported like any shard. It needs Format6.
+	SplitShard
 )
 
 // Order is a planner's advice to a shard's leader, which ignores it if the

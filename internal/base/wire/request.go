@@ -20,6 +20,9 @@ type Request struct {
 	Attempt uint32
 	Shard   cluster.ShardID
 	Write   bool
+	// Depth is the shard's, as the sender believes. The shard evaluates nothing that was sent for another, and so nothing
+	// from release 0.7 once it has split. A step that only ends a transaction is taken at any depth.
+	Depth cluster.Depth
 	// Floor, on a write, says that the session is done with all its writes to
 	// this shard below that Seq. The shard forgets their replies, and never
 	// applies one of them after this request.
@@ -122,6 +125,9 @@ const (
 	Lapsed
 	// Early refuses an attempt whose Sent has yet to come by the shard's time.
 	Early
+	// Split says that the shard has split since Request.Depth, for good. No attempt that was sent for a lesser
+	// depth than Reply.Depth has taken effect, or ever will. So the request may be sent anew, to either half.
+	Split
 	// statuses counts those of this version.
 	statuses
 )
@@ -143,6 +149,8 @@ type Reply struct {
 	Index uint64
 	// Time, with Late, Overtaken, Lapsed or Early, is the shard's time.
 	Time cluster.Millis
+	// Depth, with Split, is the shard's.
+	Depth cluster.Depth
 	// Trail is the rest of the way back. From is the node that answered, if another sent the frame.
 	Trail       Trail
 	From        cluster.NodeID
@@ -163,7 +171,7 @@ func (q *Request) append(dst []byte) []byte {
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
 		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses), uint64(q.Watch),
-		uint64(q.Poll.Also[0]), uint64(q.Poll.Also[1]), codec.Flag(q.Poll.AlsoLeads),
+		uint64(q.Poll.Also[0]), uint64(q.Poll.Also[1]), codec.Flag(q.Poll.AlsoLeads), uint64(q.Depth),
 	}, q.Body)
 }
 
@@ -179,6 +187,7 @@ func (q *Request) read(r *codec.Reader) {
 		Watch: Watch(f.Uint()),
 	}
 	q.Poll.Also, q.Poll.AlsoLeads = [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())}, f.Bool()
+	q.Depth = cluster.Depth(f.Uint())
 	q.Body = f.Bytes()
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()
@@ -197,7 +206,7 @@ func (p *Reply) append(dst []byte) []byte {
 		p.Seq, uint64(p.Attempt), p.Term, p.Index, uint64(p.Status),
 		a.Epoch.Version, a.Epoch.Token, uint64(a.Voters), a.Written, uint64(a.Time), codec.Flag(a.Leads), uint64(a.Unexpired),
 		uint64(p.Leader), uint64(p.Time), uint64(p.From), uint64(p.Trail[0]), uint64(p.Trail[1]), uint64(p.Trail[2]),
-		uint64(p.Stamp), uint64(p.Gateways),
+		uint64(p.Stamp), uint64(p.Gateways), uint64(p.Depth),
 	}, p.Body, p.Route.encode())
 }
 
@@ -209,7 +218,7 @@ func (p *Reply) read(r *codec.Reader) {
 		Attestation: Attestation{Epoch{f.Uint(), f.Uint()}, uint8(f.Uint()), f.Uint(), cluster.Millis(f.Uint()), f.Bool(), cluster.Millis(f.Uint())},
 		Leader:      cluster.NodeID(f.Uint()), Time: cluster.Millis(f.Uint()),
 		From: cluster.NodeID(f.Uint()), Trail: readTrail(&f),
-		Stamp: Stamp(f.Uint()), Gateways: uint32(f.Uint()),
+		Stamp: Stamp(f.Uint()), Gateways: uint32(f.Uint()), Depth: cluster.Depth(f.Uint()),
 		Body: f.Bytes(), Route: decodeRoute(f.Bytes(), r),
 	}
 	f.End()

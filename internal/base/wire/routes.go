@@ -87,9 +87,8 @@ type Route struct {
 	Shard cluster.ShardID
 	// Epoch is the version of the configuration that Voters are from, or zero if that is not known.
 	Epoch uint64
-	// Range is the hashes that the shard holds. Zero means those that it was founded with. That is
-	// every shard's for now: a release that splits shards keeps the Spec, and says here what has changed.
-	Range cluster.HashRange
+	// Depth is that of the same configuration.
+	Depth cluster.Depth
 	// Leader led in Term. It may be zero.
 	Term   uint64
 	Leader cluster.NodeID
@@ -105,7 +104,7 @@ func (route *Route) encode() []byte {
 	for _, id := range route.Voters {
 		voters = codec.AppendUints(voters, uint64(id))
 	}
-	return codec.AppendRecord(nil, []uint64{uint64(route.Shard), route.Epoch, route.Term, uint64(route.Leader), route.Range.First, route.Range.Last}, voters)
+	return codec.AppendRecord(nil, []uint64{uint64(route.Shard), route.Epoch, route.Term, uint64(route.Leader), uint64(route.Depth)}, voters)
 }
 
 // decodeRoute reads what encode wrote. It fails outer if that is malformed.
@@ -117,7 +116,7 @@ func decodeRoute(b []byte, outer *codec.Reader) *Route {
 	f := r.Record()
 	route := &Route{
 		Shard: cluster.ShardID(f.Uint()), Epoch: f.Uint(), Term: f.Uint(), Leader: cluster.NodeID(f.Uint()),
-		Range: cluster.HashRange{First: f.Uint(), Last: f.Uint()},
+		Depth: cluster.Depth(f.Uint()),
 	}
 	voters := codec.NewReader(f.Bytes())
 	route.Voters = readList(&voters, func(id *cluster.NodeID, r *codec.Reader) { *id = cluster.NodeID(r.Uint()) })
@@ -129,7 +128,7 @@ func decodeRoute(b []byte, outer *codec.Reader) *Route {
 
 // Routes is a page of the map. A planner sends every page to every gateway, so a
 // page spells each node's id once, and refers to it by its place afterwards. If any
-// route has an epoch or a range, a record for each follows, which an earlier release would refuse.
+// route has an epoch or a depth, a record for each follows, which an earlier release would refuse.
 type Routes []Route
 
 // MarshalBinary packs the page.
@@ -151,9 +150,9 @@ func (routes Routes) MarshalBinary() ([]byte, error) {
 			appendNode(id)
 		}
 	}
-	if slices.ContainsFunc(routes, func(route Route) bool { return route.Epoch != 0 || route.Range != cluster.HashRange{} }) {
+	if slices.ContainsFunc(routes, func(route Route) bool { return route.Epoch != 0 || route.Depth != 0 }) {
 		for _, route := range routes {
-			b = codec.AppendRecord(b, []uint64{route.Epoch, route.Range.First, route.Range.Last})
+			b = codec.AppendRecord(b, []uint64{route.Epoch, uint64(route.Depth)})
 		}
 	}
 	return b, nil
@@ -189,7 +188,7 @@ func (routes *Routes) UnmarshalBinary(b []byte) error {
 	if r.More() {
 		for i := range *routes {
 			route, f := &(*routes)[i], r.Record()
-			route.Epoch, route.Range = f.Uint(), cluster.HashRange{First: f.Uint(), Last: f.Uint()}
+			route.Epoch, route.Depth = f.Uint(), cluster.Depth(f.Uint())
 			f.End()
 		}
 	}

@@ -45,7 +45,7 @@ func TestMalformedRoutesAreRefused(t *testing.T) {
 }
 
 func TestEpochsAndRangesSurviveInPagesAndReplies(t *testing.T) {
-	route := Route{Shard: 3, Epoch: 9, Range: cluster.HashRange{First: 1 << 60, Last: 1<<64 - 1}, Term: 2, Leader: 4, Voters: []cluster.NodeID{4, 1 << 63}}
+	route := Route{Shard: 3, Epoch: 9, Depth: 2, Term: 2, Leader: 4, Voters: []cluster.NodeID{4, 1 << 63}}
 	want := &Frame{
 		Requests: []Request{{Seq: 1, WantedEpoch: 8}},
 		Replies:  []Reply{{Seq: 1, Status: Moved, Route: &route}, {Seq: 2, Body: []byte("ok"), Route: &route}},
