@@ -1,14 +1,18 @@
-# An incremental backup inherits a damaged file, and exits with 0 (open)
+# An incremental backup inherited a damaged file, and exited with 0
 
 **Found by** a [model-made review](../queues-and-backups-review.md).
 
 **How it showed.** One bit was flipped in the middle of a file of the first backup. The second exited with 0, and `restore` refused it as damaged.
 So it would every later one, for as long as they borrow from that file.
 
-**Cause.** A backup reads only the digests at the end of each base. That shows a file that is missing or short, but not damage before them.
+**Cause.** A backup read only the digests at the end of each base. That shows a file that is missing or short, but not damage before them.
 
-**What helps.** `restore --verify-only` names the file. Once that is gone, the next backup sends its records again.
+| Option | Why not |
+|---|---|
+| Check a share of the files in each run | Most runs would still exit with 0 on a backup that cannot be restored |
+| Ask the storage for its checksum | That is the one that it noted at the upload, and a directory has none |
+| **Check every base in full** | Chosen. A second backup still sends only the changes, but it downloads as much as a verification does, and takes about as long |
 
-**Why it is open.** To check each base's checksum is to download the whole backup in every run. That cost has not been measured. Checking a share of the files in each run would bound both it and the damage's life.
+The reads from an offset went with it, and so did the digests' own checksum.
 
-**Test.** `test/faults/series_inherits_damage.py`, which is expected to fail. Its control shows the remedy.
+**Tests.** `TestTheNextBackupDoesWithoutADamagedBase` and `test/faults/series_inherits_damage.py`.

@@ -6,8 +6,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -25,11 +25,9 @@ const (
 	// maxBases bounds the files that a restore reads side by side.
 	maxBases = 7
 
-	// The digests and their CRC-32C are a frame that Zstandard's readers skip.
+	// The digests are a frame that Zstandard's readers skip.
 	skippableFrame = 0x184d2a50
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type digest [digestBytes]byte
 
@@ -39,7 +37,7 @@ func recordDigest(record []byte) digest {
 }
 
 func writeDigests(w io.Writer, digests []byte) error {
-	for _, part := range []any{uint32(skippableFrame), uint32(len(digests) + crc32.Size), digests, crc32.Checksum(digests, castagnoli)} {
+	for _, part := range []any{uint32(skippableFrame), uint32(len(digests)), digests} {
 		if err := binary.Write(w, binary.LittleEndian, part); err != nil {
 			return err
 		}
@@ -71,15 +69,14 @@ type lenders struct {
 
 type recordPlace struct{ base, record uint32 }
 
-// readDigests does without a base that is missing or whose digests are damaged, so the next backup is whole again.
+// readDigests does without a base that is missing or damaged, so a backup inherits no damage.
 func (o *Options) readDigests(ctx context.Context, from Storage, shard cluster.ShardID, bases []Base) (*lenders, error) {
 	l, room := &lenders{places: map[digest]recordPlace{}}, int64(maxDigests)
 	for i, base := range bases {
 		if base.Digests > room {
 			continue
 		}
-		at := base.Size - base.Digests*digestBytes - crc32.Size
-		switch err := o.getFrom(ctx, from, fileName(base.Run, shard), at, func(file io.Reader) error { return l.read(file, base.Digests) }); {
+		switch err := o.get(ctx, from, fileName(base.Run, shard), func(file io.Reader) error { return l.read(file, base.Stored) }); {
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged):
 			return o.readDigests(ctx, from, shard, slices.Delete(slices.Clone(bases), i, i+1))
 		case err != nil:
@@ -90,20 +87,20 @@ func (o *Options) readDigests(ctx context.Context, from Storage, shard cluster.S
 	return l, nil
 }
 
-func (l *lenders) read(file io.Reader, count int64) error {
-	r, sum := bufio.NewReaderSize(file, 32<<10), crc32.New(castagnoli)
+// read checks all of a file, and keeps the digests at its end.
+func (l *lenders) read(file io.Reader, want Stored) error {
+	sum := sha256.New()
+	r := bufio.NewReaderSize(io.TeeReader(file, sum), paceBytes)
+	_, err := io.CopyN(io.Discard, r, want.Size-want.Digests*digestBytes)
 	var d digest
-	var want uint32
-	var err error
-	for record := uint32(0); record < uint32(count) && err == nil; record++ {
+	for record := uint32(0); record < uint32(want.Digests) && err == nil; record++ {
 		_, err = io.ReadFull(r, d[:])
-		sum.Write(d[:])
 		l.places[d] = recordPlace{uint32(len(l.bases)), record}
 	}
 	if err == nil {
-		err = binary.Read(r, binary.LittleEndian, &want)
+		_, err = io.Copy(io.Discard, io.LimitReader(r, 1))
 	}
-	if !isPassing(err) && (err != nil || want != sum.Sum32()) {
+	if !isPassing(err) && (err != nil || hex.EncodeToString(sum.Sum(nil)) != want.SHA256) {
 		return ErrDamaged
 	}
 	return err

@@ -249,18 +249,6 @@ func (b *bucket) classify(err error) error {
 	return err
 }
 
-func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	return b.download(ctx, name, nil)
-}
-
-func (b *bucket) OpenAt(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
-	file, err := b.download(ctx, name, aws.String(fmt.Sprintf("bytes=%d-", offset)))
-	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, nil
-	}
-	return file, err
-}
-
 func (b *bucket) List(ctx context.Context) (names []string, err error) {
 	prefix := strings.TrimPrefix(b.prefix+"/", "/")
 	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, Delimiter: aws.String("/")}); pages.HasMorePages(); {
@@ -290,8 +278,8 @@ func (b *bucket) Folder(name string) Storage {
 	return &bucket{b.client, b.name, *b.key(name), b.largestUpload}
 }
 
-func (b *bucket) download(ctx context.Context, name string, part *string) (io.ReadCloser, error) {
-	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: part})
+func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
 		return nil, fs.ErrNotExist
 	} else if err != nil {

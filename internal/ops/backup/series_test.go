@@ -183,6 +183,8 @@ func TestTheNextBackupDoesWithoutADamagedBase(t *testing.T) {
 	for name, harm := range map[string]func(path string, content []byte) error{
 		"deleted": func(path string, _ []byte) error { return os.Remove(path) },
 		"short":   func(path string, b []byte) error { return os.WriteFile(path, b[:len(b)/2], 0o600) },
+		"long":    func(path string, b []byte) error { return os.WriteFile(path, append(b, 0), 0o600) },
+		"record":  func(path string, b []byte) error { b[len(b)/3] ^= 1; return os.WriteFile(path, b, 0o600) },
 		"digest":  func(path string, b []byte) error { b[len(b)-9]++; return os.WriteFile(path, b, 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,8 +19,6 @@ type Storage interface {
 	Create(ctx context.Context, name string, content io.ReadSeeker) error
 	// Open fails with fs.ErrNotExist if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
-	// OpenAt is Open from some byte on. Past the end there is nothing to read.
-	OpenAt(ctx context.Context, name string, offset int64) (io.ReadCloser, error)
 	// List returns the names at the top of the place. Those of folders end with a slash.
 	List(ctx context.Context) ([]string, error)
 	// Delete succeeds also if there is no such file.
@@ -60,16 +58,8 @@ func (o *Options) putBy(ctx context.Context, put func(context.Context, string, i
 
 // get hands a file to read, and with patience does so again if it breaks off.
 func (o *Options) get(ctx context.Context, from Storage, name string, read func(io.Reader) error) error {
-	return o.getBy(ctx, func() (io.ReadCloser, error) { return from.Open(ctx, name) }, name, read)
-}
-
-func (o *Options) getFrom(ctx context.Context, from Storage, name string, offset int64, read func(io.Reader) error) error {
-	return o.getBy(ctx, func() (io.ReadCloser, error) { return from.OpenAt(ctx, name, offset) }, name, read)
-}
-
-func (o *Options) getBy(ctx context.Context, open func() (io.ReadCloser, error), name string, read func(io.Reader) error) error {
 	return o.retry(ctx, isPassing, func() error {
-		file, err := open()
+		file, err := from.Open(ctx, name)
 		if err == nil {
 			defer file.Close()
 			err = read(file)
@@ -116,18 +106,6 @@ func (d Dir) String() string { return string(d) }
 // Open implements Storage.
 func (d Dir) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(d), name))
-}
-
-// OpenAt implements Storage.
-func (d Dir) OpenAt(_ context.Context, name string, offset int64) (io.ReadCloser, error) {
-	file, err := os.Open(filepath.Join(string(d), name))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := file.Seek(offset, io.SeekStart); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // List implements Storage.
