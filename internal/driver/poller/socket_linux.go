@@ -111,6 +111,8 @@ func (d *direction) try(c *Conn, b []byte) (int, error) {
 	d.buf = b
 	closed := c.raw.Control(d.call)
 	switch d.buf = nil; {
+	case closed == nil && d.errno != 0 && d.errno != unix.EAGAIN:
+		return 0, d.errno // the kernel reports it only once, so a close meanwhile must not hide it
 	case closed != nil || c.Closed():
 		return 0, net.ErrClosed
 	case d.errno == unix.EAGAIN:
@@ -118,8 +120,6 @@ func (d *direction) try(c *Conn, b []byte) (int, error) {
 			pace.bytes.Add(int64(fullBatch * longestTick / shortestTick))
 		}
 		return 0, nil
-	case d.errno != 0:
-		return 0, d.errno
 	case d.n == 0 && len(b) > 0:
 		return 0, io.EOF
 	}
