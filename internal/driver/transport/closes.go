@@ -19,10 +19,11 @@ const (
 	noRoom
 	idle
 	revoked
+	forbidden
 	causes
 )
 
-var causeNames = [causes]string{closedByPeer: "peer", stuck: "stuck", malformed: "malformed", noRoom: "no_room", idle: "idle", revoked: "revoked"}
+var causeNames = [causes]string{closedByPeer: "peer", stuck: "stuck", malformed: "malformed", noRoom: "no_room", idle: "idle", revoked: "revoked", forbidden: "forbidden"}
 
 // Closes returns how many connections have ended, by cause.
 func (t *Transport) Closes() map[string]uint64 {
@@ -41,6 +42,8 @@ func causeOf(err error) cause {
 		return malformed
 	case errors.Is(err, wire.ErrNoRoom):
 		return noRoom
+	case errors.Is(err, ErrForbidden):
+		return forbidden
 	}
 	return closedByPeer
 }

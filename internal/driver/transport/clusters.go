@@ -45,7 +45,7 @@ func (t *Transport) ClusterOf(ctx context.Context, seeds []string) (Sighting, er
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/2)
 	}
-	p := poll{first: cluster.NodeID(rand.Uint64()>>1 | 1), answered: map[string]bool{}, news: make(chan struct{}, 1)}
+	p := poll{first: cluster.NewVisitorID(rand.Uint64() >> 1), answered: map[string]bool{}, news: make(chan struct{}, 1)}
 	network := newTransport(Options{}, t.keys, p.take)
 	defer network.Close()
 	again, expired := time.NewTicker(pollInterval), time.After(patience)
@@ -68,7 +68,7 @@ func (t *Transport) ClusterOf(ctx context.Context, seeds []string) (Sighting, er
 }
 
 // poll is the state of one ClusterOf. An answer does not say where it was asked, so each address
-// is asked under a sender's id of its own: first, plus its place in addrs.
+// is asked under a sender's id of its own: first, plus twice its place in addrs.
 type poll struct {
 	first cluster.NodeID
 	news  chan struct{}
@@ -99,7 +99,7 @@ func (p *poll) ask(names, network *Transport, seeds []string, send bool) (waitin
 			continue
 		}
 		if waiting = waiting || !network.outages.has(to); send {
-			header := wire.Header{From: p.first + cluster.NodeID(i), Wall: cluster.Millis(time.Now().UnixMilli())}
+			header := wire.Header{From: p.first + cluster.NodeID(2*i), Wall: cluster.Millis(time.Now().UnixMilli())}
 			network.Send(to, &wire.Frame{Header: header, Control: []wire.Control{&wire.Ping{}}})
 		}
 	}
@@ -109,7 +109,7 @@ func (p *poll) ask(names, network *Transport, seeds []string, send bool) (waitin
 func (p *poll) take(f *wire.Frame) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	i := uint64(f.To - p.first)
+	i := uint64(f.To-p.first) / 2
 	if i >= uint64(len(p.addrs)) {
 		return
 	}

@@ -31,6 +31,7 @@ type conn struct {
 	addr    string          // where it was dialled
 	peer    cluster.Contact // the sender of its frames; written by its reader under Transport.mu
 	peerKey ed25519.PublicKey
+	lesser  bool        // the peer has only the gateways' secret
 	adopted atomic.Bool // it is the route to peer
 	used    atomic.Bool // a frame came or went since the last sweep
 	// unfinished means that a message has begun to arrive in pieces.
@@ -77,6 +78,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 	defer context.AfterFunc(t.ctx, func() { s.Close() })()
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
+		c.lesser = !t.keys.acceptsWhole(c.peerKey)
 		s.keep(nil)
 	}
 	if err := s.direct.tuneForFrames(); err != nil {
@@ -94,7 +96,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 
 	err := t.deliverAll(c)
 	why := causeOf(err)
-	if why == malformed || why == noRoom {
+	if why == malformed || why == noRoom || why == forbidden {
 		t.warn(fmt.Errorf("read from %s: %w", s.RemoteAddr(), err))
 	}
 	c.close(why)
@@ -122,6 +124,9 @@ func (t *Transport) deliverAll(c *conn) error {
 	var path poller.Path
 	for t.ctx.Err() == nil && !c.isRevoked() {
 		f, err := packets.Next(in)
+		if err == nil {
+			err = checkFrame(c.lesser, f)
+		}
 		if err != nil {
 			return err
 		}

@@ -26,12 +26,14 @@ const (
 
 // WriteSecret creates a file that only its owner can read, holding a new secret.
 // It never replaces a file, since that could lock a cluster out of itself.
-func WriteSecret(path string) error {
+func WriteSecret(path string) error { return createSecret(path, rand.Text()+rand.Text()+"\n") }
+
+func createSecret(path, text string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("create the secret file: %w", err)
 	}
-	_, err = fmt.Fprintln(file, rand.Text()+rand.Text())
+	_, err = file.WriteString(text)
 	if err = errors.Join(err, file.Sync(), file.Close(), syncParent(path)); err != nil {
 		return fmt.Errorf("write the secret file: %w", errors.Join(err, os.Remove(path)))
 	}
@@ -49,14 +51,22 @@ func syncParent(path string) error {
 // keyring follows a secret file. Each line yields a key pair: a process proves
 // that it has the first, and accepts a peer that has any.
 type keyring struct {
-	path    string
+	path string
+	// whole refuses a file with the gateways' secret.
+	whole   bool
 	current atomic.Pointer[keys]
 }
 
 type keys struct {
-	text     string
-	own      tls.Certificate
-	accepted []ed25519.PublicKey
+	text  string
+	own   tls.Certificate
+	lines []secretLine
+}
+
+// secretLine has the keys of one line. Node is the public half of whole, which the gateways' secret lacks.
+type secretLine struct {
+	whole, lesser ed25519.PrivateKey
+	node          ed25519.PublicKey
 }
 
 func (k *keyring) reload() error {
@@ -73,6 +83,9 @@ func (k *keyring) reload() error {
 		return nil
 	}
 	fresh, err := parseSecrets(string(text))
+	if err == nil && k.whole && fresh.lines[0].whole == nil {
+		err = errors.New("it is the gateways' secret, where the cluster's is needed")
+	}
 	if err != nil {
 		return fmt.Errorf("secret file %s: %w", k.path, err)
 	}
@@ -105,21 +118,40 @@ func parseSecrets(text string) (*keys, error) {
 			return nil, fmt.Errorf("derive a key from line %d: %w", i+1, err)
 		}
 	}
-	if len(k.accepted) == 0 {
+	if len(k.lines) == 0 {
 		return nil, errors.New("it holds no secret: make one with `spotkv secret FILE`")
 	}
 	return k, nil
 }
 
+func deriveKeys(secret string) (secretLine, error) {
+	if text, ok := strings.CutPrefix(secret, lesserPrefix); ok {
+		return parseLesser(text)
+	}
+	var pair [2]ed25519.PrivateKey
+	for i, purpose := range []string{"spotkv cluster key 1", "spotkv gateway key 1"} {
+		seed, err := hkdf.Key(sha256.New, []byte(secret), nil, purpose, ed25519.SeedSize)
+		if err != nil {
+			return secretLine{}, err
+		}
+		pair[i] = ed25519.NewKeyFromSeed(seed)
+	}
+	return secretLine{whole: pair[0], lesser: pair[1], node: pair[0].Public().(ed25519.PublicKey)}, nil
+}
+
 func (k *keys) add(secret string) error {
-	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "spotkv cluster key 1", ed25519.SeedSize)
+	l, err := deriveKeys(secret)
 	if err != nil {
 		return err
 	}
-	private := ed25519.NewKeyFromSeed(seed)
-	k.accepted = append(k.accepted, private.Public().(ed25519.PublicKey))
-	if len(k.accepted) > 1 {
+	if k.lines = append(k.lines, l); (l.whole == nil) != (k.lines[0].whole == nil) {
+		return errors.New("a file has the cluster's secrets or the gateways', and not both")
+	} else if len(k.lines) > 1 {
 		return nil
+	}
+	private := l.whole
+	if private == nil {
+		private = l.lesser
 	}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
@@ -127,13 +159,19 @@ func (k *keys) add(secret string) error {
 	return err
 }
 
+// acceptsWhole reports whether a peer has one of the cluster's secrets.
+func (k *keyring) acceptsWhole(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(k.current.Load().lines, func(l secretLine) bool { return key.Equal(l.node) })
+}
+
+// accepts reports whether it has that, or one of the gateways'.
 func (k *keyring) accepts(key ed25519.PublicKey) bool {
-	return slices.ContainsFunc(k.current.Load().accepted, func(a ed25519.PublicKey) bool { return a.Equal(key) })
+	return slices.ContainsFunc(k.current.Load().lines, func(l secretLine) bool { return key.Equal(l.node) || key.Equal(l.lesser.Public()) })
 }
 
 // config serves either end. The key is the whole identity, so names, chains and
 // dates are not checked, and a wrong clock locks nobody out.
-func (k *keyring) config() *tls.Config {
+func (k *keyring) config(gatewaysToo bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{k.current.Load().own},
@@ -142,7 +180,7 @@ func (k *keyring) config() *tls.Config {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !k.accepts(peerKey(state)) {
+			if key := peerKey(state); !k.acceptsWhole(key) && (!gatewaysToo || !k.accepts(key)) {
 				return fmt.Errorf("%w: its secret is not in this side's secret file", ErrMismatch)
 			}
 			return nil

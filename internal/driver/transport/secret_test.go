@@ -115,7 +115,7 @@ func TestSecretFile(t *testing.T) {
 	secret := strings.Repeat("s", minSecretChars)
 	clean, _ := parseSecrets(secret)
 	saved, err := parseSecrets("\ufeff# since January\r\n" + secret + " \r\n\r\n")
-	if err != nil || len(saved.accepted) != 1 || !saved.accepted[0].Equal(clean.accepted[0]) {
+	if err != nil || len(saved.lines) != 1 || !saved.lines[0].node.Equal(clean.lines[0].node) {
 		t.Fatalf("a file from an editor reads differently: %v", err)
 	}
 	for text, cause := range map[string]string{

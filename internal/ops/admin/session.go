@@ -34,10 +34,12 @@ type session struct {
 	network *transport.Transport
 	frames  chan *wire.Frame
 	closed  chan struct{}
+	// forbidden is set once it was to send what its secret does not allow.
+	forbidden error
 }
 
 func (c *Client) open(id cluster.ID) (s *session, err error) {
-	s = &session{id: cluster.NodeID(rand.Uint64() | 1), cluster: id, frames: make(chan *wire.Frame), closed: make(chan struct{})}
+	s = &session{id: cluster.NewVisitorID(rand.Uint64()), cluster: id, frames: make(chan *wire.Frame), closed: make(chan struct{})}
 	s.network, err = transport.New(transport.Options{SecretFile: c.secretFile}, func(f *wire.Frame) {
 		select {
 		case s.frames <- f:
@@ -54,7 +56,12 @@ func (s *session) close() {
 
 func (s *session) send(to cluster.Contact, message wire.Control) {
 	header := wire.Header{Cluster: s.cluster, From: s.id, To: to.ID, Wall: cluster.Millis(time.Now().UnixMilli())}
-	s.network.Send(to, &wire.Frame{Header: header, Control: []wire.Control{message}})
+	f := &wire.Frame{Header: header, Control: []wire.Control{message}}
+	if err := s.network.CheckAllowed(f); err != nil {
+		s.forbidden = err
+		return
+	}
+	s.network.Send(to, f)
 }
 
 // sendThrough has one of some machines, at random, pass a question on to a planner whose address may be wrong.
@@ -69,7 +76,7 @@ func (s *session) converse(ctx context.Context, timeout, interval time.Duration,
 	again, expired := time.NewTicker(interval), time.NewTimer(timeout)
 	defer again.Stop()
 	ask()
-	for {
+	for s.forbidden == nil {
 		select {
 		case f := <-s.frames:
 			for _, reply := range f.Control {
@@ -97,6 +104,7 @@ func (s *session) converse(ctx context.Context, timeout, interval time.Duration,
 			return s.explain(ctx.Err())
 		}
 	}
+	return s.forbidden
 }
 
 // listen is converse without a question, for which no answer is no error.

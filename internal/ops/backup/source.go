@@ -49,6 +49,10 @@ func newReader(from Source, rate float64) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := nodes.network.CheckBulk(); err != nil {
+		nodes.close()
+		return nil, err
+	}
 	none := func() int64 { return 0 }
 	copier := snapshot.New(snapshot.Options{LinkRate: scheduler.LinkRateFor(rate), Received: none, Sent: none, Dial: nodes.network.DialBulk})
 	return &reader{machines: nodes, cutOff: from.CutOff, copier: copier}, nil
