@@ -1,7 +1,20 @@
-# The last writes die if a shard's only new copy crashes while it catches up (open)
+# The last writes died if a shard's only new copy crashed while it caught up
 
-**Found by** reading, while fixing [the same for a voter](survivor-crashes-within-the-lead.md). No check shows it yet.
+**Found by** reading, while fixing [the same for a voter](survivor-crashes-within-the-lead.md). A scripted story then lost over 200 acknowledged entries on each of three seeds.
 
-**Cause.** Writes wait for a survivor only once that has caught up. Until then writers may be a little ahead of it.
+**Cause.** There were two, and reading had found only the first.
 
-**Left to try.** Have them wait as soon as the copy replays the log. To wait for the whole copy would stop the shard, against the promise to be steady.
+1. Writes waited for a survivor only once it had caught up. While it replayed the log, writers could be ahead of it.
+2. With that fixed, the story lost nearly as much. The planner drops a silent learner within seconds. Its leader then knew of no survivor at all, and took writes until the deadline.
+
+**Fix.** Writes wait for a new copy from the moment that it has its snapshot. Every doomed replica remembers a survivor that was dropped while silent, and a leader counts it as away (`replica/survivors.go`).
+Learners and voters are now treated alike, which removed two special cases.
+
+**What else was weighed.** The leader could refuse to drop the learner. But the planner drops before it adds, so that would hold up the next copy.
+
+**Cost.** If no other member stays, answers pause while the new copy replays what was written during its fetch. If it crashes with under 30 s left, writes are refused until the next copy has its snapshot.
+
+**What no gate can keep.** A copy that crashes during its fetch has nothing, and one that crashes just after it lacks the writes made during the fetch. Either way the shard has lost all five voters and its only copy before that was whole.
+Sending the log beside the snapshot would take the same link as long. Stopping writes for the whole fetch would break the promise to be steady, to make the copy whole at most a sixteenth sooner.
+
+**Test.** `TestNoWriteIsSavedAheadOfTheOnlyNewCopy` and `TestNoWriteIsSavedBesideAnAbsentNewCopyAndAnUnfinishedOne`, with a planted bug for each cause.

@@ -13,7 +13,7 @@ import (
 // If three voters are doomed, they can make a write durable that dies with them. So it is then answered, and shown to
 // readers, only once a survivor has it too: a member that outlasts them.
 //
-// A survivor that is still being copied cannot be waited for, or writes would stop for the whole copy. Writers may be ahead
+// A survivor that is still fetching its snapshot cannot be waited for, or writes would stop for the whole copy. Writers may be ahead
 // of the best one by an amount that shrinks with the time left, to nothing when parking is due. No rate need be known.
 
 const (
@@ -48,11 +48,10 @@ func amongThreeDoomed(r *Replica) bool {
 // survivors is what a leader knows of the members that outlast three doomed voters. It is zero while fewer are doomed.
 type survivors struct {
 	due cluster.Millis
-	// Following ones take the log, and copying ones have yet to catch up from a snapshot.
-	// Those that are away may be restarting, or have a full link.
-	following, copying, away cluster.MemberSet
-	// voterAway means that one of those has a whole copy.
-	voterAway bool
+	// Following ones take the log, and copying ones are fetching a snapshot.
+	following, copying cluster.MemberSet
+	// away means that one is silent, or was dropped for that. It may be restarting, or have a full link.
+	away bool
 	// durable is the most of the log that one has, and coming the most that one has or is fetching.
 	durable, coming uint64
 }
@@ -70,27 +69,43 @@ func survivorsOf(l *leader) (s survivors) {
 		has := max(f.match, f.trial.claimed)
 		switch s.durable = max(s.durable, has); {
 		case !f.storing():
-			s.away, s.voterAway = s.away.With(i), s.voterAway || l.config().Members[i].Role != cluster.Learner
+			s.away = true
 		case f.move.Fetching():
 			s.copying, s.coming = s.copying.With(i), max(s.coming, f.move.Least())
-		case f.move.Restoring() && !l.keepsUp(f):
-			s.copying, s.coming = s.copying.With(i), max(s.coming, has)
 		default:
 			s.following, s.coming = s.following.With(i), max(s.coming, has)
 		}
 	}
-	s.due = due
+	s.due, s.away = due, s.away || l.r.absentee.mayReturn(h, due)
 	return s
+}
+
+// absentee is a survivor that was dropped while it was silent, to make way for another copy. Its disk may still be the last with the shard.
+type absentee struct {
+	node cluster.NodeID
+	// notice is the deadline of this replica's machine at that time, which tells one wave from the next.
+	notice cluster.Millis
+}
+
+// noteAbsentee takes in that a member has been removed. Every replica does, since any may lead next.
+func noteAbsentee(r *Replica, node cluster.NodeID) {
+	if p := r.host.Roster.Get(node); p != nil && p.Silent() && amongThreeDoomed(r) && p.Horizon() > r.host.self().Deadline.Add(parkAhead) {
+		r.absentee = absentee{node, r.host.self().Deadline}
+	}
+}
+
+func (a absentee) mayReturn(h *Host, due cluster.Millis) bool {
+	p := h.Roster.Get(a.node)
+	return p != nil && a.notice.Sub(h.self().Deadline).Abs() < parkAhead && p.Horizon() > due.Add(parkAhead)
 }
 
 func (s *survivors) timeLeft(h *Host) time.Duration { return max(s.due.Sub(h.time)-parkAhead, 0) }
 
 // missed reports whether the shard must count on the return of those that are away: there is little time for a new copy,
-// or no machine. One that is on its way may never end, so it does not make up for a voter.
+// or no machine. One that is on its way may never end, so it does not make up for them.
 func (s *survivors) missed(h *Host) bool {
 	lasts := func(p *roster.Peer) bool { return !p.Silent() && p.Horizon() > s.due.Add(parkAhead) }
-	return s.away != 0 && s.following == 0 && (s.copying == 0 || s.voterAway) &&
-		(s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Peers(), lasts))
+	return s.away && s.following == 0 && (s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Peers(), lasts))
 }
 
 // keptUpTo returns how much of the saved log may be answered.
