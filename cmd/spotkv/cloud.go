@@ -43,11 +43,11 @@ func (c *cloudFlags) provider(gcpNotice time.Duration) cloud.Provider {
 	return nil
 }
 
-// askPlace asks a cloud where this machine is.
-func askPlace(ctx context.Context, provider cloud.Provider) (cloud.Place, error) {
+// askPlace asks where this machine is.
+func askPlace(ctx context.Context, source cloud.Describer) (cloud.Place, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	place, err := provider.Describe(ctx)
+	place, err := source.Describe(ctx)
 	if err == nil && (place.Type == "" || place.Zone == "") {
 		err = errors.New("it names no machine type or no zone")
 	}

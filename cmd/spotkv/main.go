@@ -33,12 +33,16 @@ type commands struct {
 	Precheck precheckCommand `cmd:"" help:"Check that a stopped node of the first release can be migrated."`
 	Secret   secretCommand   `cmd:"" help:"Generate the secret that protects a cluster."`
 	Version  versionCommand  `cmd:"" help:"Show the release."`
+	Help     helpCommand     `cmd:"" help:"List the commands, or explain one."`
 
 	// Trying one out.
+	Dev     devCommand     `cmd:"" help:"Run a whole store in one process, for a laptop or for tests."`
 	Bench   benchCommand   `cmd:"" help:"Measure throughput and latency, checking every answer."`
 	Traffic trafficCommand `cmd:"" help:"Send an application's traffic to a running cluster, and check every answer."`
 	Demo    demoCommand    `cmd:"" help:"Watch a small cluster serve traffic through a reclamation wave."`
 	Sim     simCommand     `cmd:"" help:"Run a cluster on a simulated cloud."`
+
+	ShowVersion kong.VersionFlag `name:"version" help:"Show the release."`
 }
 
 func main() {
@@ -47,9 +51,9 @@ func main() {
 	cli := kong.Parse(&commands{},
 		kong.Name("spotkv"),
 		kong.Description("A replicated key-value store for machines that a cloud can take back."),
-		tidyValues(), withSettings(),
+		kong.Vars{"version": versionLine()}, tidyValues(), withSettings(),
 		kong.BindTo(ctx, (*context.Context)(nil)))
-	if name := cli.Command(); name == "node" || name == "gateway" { // whose last error must not wait for a reader either
+	if name := cli.Command(); name == "node" || name == "gateway" || name == "dev" { // whose last error must not wait for a reader either
 		defer serviceLog.flush(lastWordsLimit)
 		cli.Stderr, cli.Exit = serviceLog, func(status int) {
 			serviceLog.flush(lastWordsLimit)

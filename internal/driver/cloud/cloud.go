@@ -53,7 +53,11 @@ type Provider interface {
 	// Poll returns the latest word. What it fails to learn stays as in last, so
 	// that an outage withdraws nothing. It limits its own time.
 	Poll(ctx context.Context, last Word) (Word, error)
-	// Describe returns where the machine is.
+	Describer
+}
+
+// Describer knows where the machine is.
+type Describer interface {
 	Describe(ctx context.Context) (Place, error)
 }
 

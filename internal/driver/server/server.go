@@ -34,7 +34,9 @@ type Config struct {
 	NewEvaluator func() eval.Evaluator
 	// Tasks, if set, serves each connection from DialTask. It must return once the context ends.
 	Tasks func(context.Context, net.Conn, Host)
-	Log   *slog.Logger
+	// Serving, if set, is told the address of each node that starts.
+	Serving func(addr string)
+	Log     *slog.Logger
 }
 
 // machine is what the server needs of a node.Node.

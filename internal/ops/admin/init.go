@@ -33,6 +33,8 @@ type InitOptions struct {
 	Machines int
 	// NoStandbys founds it with its standbys turned off.
 	NoStandbys bool
+	// SoleSeed says that the seeds name one node, so that there are no others to listen for.
+	SoleSeed bool
 	// Waiting, if set, is told each time their number changes.
 	Waiting func(machines int)
 }
@@ -151,7 +153,7 @@ func (c *Client) awaitMachines(ctx context.Context, options InitOptions) (*wire.
 		}
 		best, enoughSince = words[slices.Min(ready)].Description, cmp.Or(enoughSince, time.Now())
 		all := len(ready) == len(words) && len(words) >= len(c.seeds)
-		return time.Since(firstAnswer) >= hearAllSeeds && (all || time.Since(enoughSince) >= seedsAgreeWithin)
+		return options.SoleSeed || time.Since(firstAnswer) >= hearAllSeeds && (all || time.Since(enoughSince) >= seedsAgreeWithin)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("wait at %s, with %d of %d machines there: %w", strings.Join(c.seeds, ", "), waiting, options.Machines, err)
