@@ -44,4 +44,9 @@ Its replicas heard nothing of that, took that machine for their live leader, and
 A *voter* with that false belief was offered nothing, since it never asked for a leader, and a node checks only one replica a second. With 120 shards that lost writes in 12 seeds of 12 of `TestTheLastCopiesLeaveToAVoterThatWaitsForAFormerLeader`.
 Now a former leader tells the members that stay of the new term, and 30 seeds of 30 hold. Having every doomed follower do so cost 39 of 300 shards their majority on a thin link.
 
-**Left,** found by reading: nobody tells that voter if its former leader is no longer a doomed member.
+**A fourth way,** found by reading: nobody told that voter if its former leader had left the shard. `TestTheLastCopiesLeaveToAVoterWhoseFormerLeaderHasLeft` lost writes in 11 seeds of 12.
+The cause was that the voter relied on being told, once, by one machine. Now it asks. While it outlasts its shard's majority, it has a quiet leader show itself every four seconds, and the former leader's message is gone.
+A shard that is being parked or moved is not quiet, so thin links carry nothing more for it.
+
+A voter that then found no leader asked only the members that it knew, and the one machine that reached it might have joined since (3 seeds of 3 of `TestTheLastCopiesLeaveByAMemberThatTheLastVoterDoesNotKnow`).
+So it also asks a few other doomed machines that it hears.

@@ -6,12 +6,16 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // A leader may be unable to move its shard, for reasons that nobody else can see. So every doomed replica of a shard that
 // could end with its leader offers a salvage, and a machine takes that only if no leader is using it (node/offers.go).
 // The shard is then carried: its members tell each other, and whichever leads takes no writes until one that stays has
 // caught up. The log stands still, so it is copied once, and has every acknowledged write.
+
+// doubtEvery is how often a member that outlasts its shard's majority makes sure of a quiet leader.
+const doubtEvery = 4 * time.Second
 
 // carriage is what a replica knows of its shard being carried.
 type carriage struct {
@@ -20,8 +24,8 @@ type carriage struct {
 	// copied is where the log ended when this member sent it, and written the last entry with a write, as the leader says.
 	copied  wire.LogEnd
 	written uint64
-	// mistaken means that it has led, and has not told the members that stay of its successor.
-	mistaken bool
+	// heard is when its leader last sent it entries or a heartbeat.
+	heard time.Duration
 	// leaderless has until when each member that has asked for a leader is taken to have none.
 	leaderless map[cluster.NodeID]time.Duration
 }
@@ -59,25 +63,56 @@ func (c *carriage) needless(r *Replica, refused []cluster.NodeID) (nodes []clust
 	return nodes
 }
 
-// tellTerm has a member that stays ask for a leader, if it still takes this replica for that. An idle replica would not notice for minutes.
-func (c *carriage) tellTerm(r *Replica) {
-	if !c.mistaken || r.leader != nil || r.liveLeader() == 0 {
+// awaitsLastCopy reports whether a replica follows in a shard whose majority it outlasts.
+func awaitsLastCopy(r *Replica) bool {
+	h, c := r.host, &r.state.Config
+	own := h.deadline(h.self())
+	return r.leader == nil && c.Member(r.ID()) != nil && c.Quorum(c.Select(func(m *cluster.Member) bool {
+		due := h.deadline(h.Roster.Get(m.Node))
+		return due != noDeadline && due.Add(parkAhead) < own
+	}))
+}
+
+// doubtLeader has such a replica make sure of a leader that has been quiet. It is offered no copy until it asks
+// for a leader, and it may be cut off from the successor of the one that it knows. A node's replicas take turns.
+func (c *carriage) doubtLeader(r *Replica) {
+	const turns = int64(doubtEvery / slowInterval)
+	if (int64(r.shard)+int64(r.host.auditAt))%turns == 0 && r.now()-c.heard >= doubtEvery && awaitsLastCopy(r) {
+		r.election.questionLeader()
+	}
+}
+
+// askStrangers has one that finds no leader ask a few doomed machines that are no members. They may have become so without its knowing.
+func askStrangers(r *Replica) {
+	h := r.host
+	if r.now()-r.election.since < strayAfter || !awaitsLastCopy(r) {
 		return
 	}
-	c.mistaken = false
-	for _, m := range r.state.Config.Members {
-		if p := r.host.Roster.Get(m.Node); !p.Silent() && p.Horizon() > r.host.self().Deadline.Add(parkAhead) && m.ID != r.election.lead {
-			r.send(&wire.ShardMessage{Kind: wire.AskLeader, To: m.ID, Term: r.Term()})
-		}
+	strangers := slices.DeleteFunc(slices.Clone(h.Roster.Peers()), func(p *roster.Peer) bool {
+		return p.Silent() || !p.Doomed() || r.state.Config.On(p.ID) != nil
+	})
+	h.Rand.Shuffle(len(strangers), func(i, j int) { strangers[i], strangers[j] = strangers[j], strangers[i] })
+	for _, p := range strangers[:min(len(strangers), cluster.SavePools)] {
+		h.send(p.ID, &wire.ShardMessage{Kind: wire.AskLeader, Shard: r.shard, From: r.ID(), Term: r.Term()})
 	}
 }
 
 // hear takes in any message from a member.
 func (c *carriage) hear(r *Replica, m *wire.ShardMessage) {
-	if m.Kind == wire.Carried {
+	switch {
+	case m.Kind == wire.Carried:
 		c.written = max(c.written, m.Index)
 		c.begin(r)
-	} else if (m.Kind == wire.PreVote || m.Kind == wire.AskLeader) && r.leader == nil && imperilled(r) {
+	case (m.Kind == wire.Append || m.Kind == wire.Heartbeat) && m.Term >= r.Term():
+		c.heard = r.now()
+	default:
+		c.noteLeaderless(r, m)
+	}
+}
+
+// noteLeaderless takes in a member's search for a leader, whichever replica it took this one for.
+func (c *carriage) noteLeaderless(r *Replica, m *wire.ShardMessage) {
+	if (m.Kind == wire.PreVote || m.Kind == wire.AskLeader) && r.leader == nil && imperilled(r) {
 		if c.leaderless == nil {
 			c.leaderless = map[cluster.NodeID]time.Duration{}
 		}

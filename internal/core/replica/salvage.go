@@ -65,7 +65,6 @@ func (s *salvage) tick(r *Replica) {
 	}
 	choice := *s
 	if led {
-		r.carriage.tellTerm(r)
 		choice.refused = append(r.carriage.needless(r, s.refused), s.refused...)
 	}
 	heirs := choice.heirs(h.Roster, r.shard, c, h.self().Deadline, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
@@ -96,7 +95,7 @@ func (s *salvage) tick(r *Replica) {
 // stays. A wave imperils all of a node's replicas, and ticking them would take the processor from the handovers that save them.
 func rests(r *Replica) bool {
 	stays := func(m cluster.Member) bool { return m.Role == cluster.Voter && keeps(r.host.Roster.Get(m.Node)) }
-	return r.salvage.needless && r.carriage.since == 0 && (r.leader != nil || !r.carriage.mistaken) && slices.ContainsFunc(r.state.Config.Members, stays)
+	return r.salvage.needless && r.carriage.since == 0 && slices.ContainsFunc(r.state.Config.Members, stays)
 }
 
 // rouse has a replica that found no offer worth making look again.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -161,6 +162,67 @@ func TestTheLastCopiesLeaveToAVoterThatWaitsForAFormerLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same, but the former leader then leaves those shards, and only one other voter reaches the machine that stays.
+func TestTheLastCopiesLeaveToAVoterWhoseFormerLeaderHasLeft(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 5, 1, 120, func(w *world) {
+				w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 5, 100*time.Millisecond
+				w.foundAndSettle()
+				w.startTraffic()
+				former := w.leader(0)
+				last := pick(w, w.machinesWhere(func(m *machine) bool { return m != former })...)
+				// One of its own zone would relay the new leader's entries.
+				carrier := pick(w, w.machinesWhere(func(m *machine) bool { return m != former && m.facts.Zone != last.facts.Zone })...)
+				rest := w.machinesWhere(func(m *machine) bool { return m != former && m != last && m != carrier })
+				w.network.cuts = append(w.network.cuts, &cut{inside: []*host{&last.host}, outside: hostsOf(rest), in: true, out: true})
+				w.pass(4 * time.Second)
+				led := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.leader(shard) != former })
+				for _, shard := range led {
+					w.sendOrder(former, shard, wire.MoveLeader, rest[0].id, 0)
+					w.pass(20 * time.Millisecond)
+				}
+				w.pass(2 * time.Second)
+				for _, shard := range led {
+					w.sendOrder(rest[0], shard, wire.DropReplica, former.id, former.replicas[shard].replica.ID())
+				}
+				w.pass(300 * time.Millisecond)
+				if !slices.ContainsFunc(led, func(shard cluster.ShardID) bool { return w.ledger(shard).newest().On(former.id) == nil }) {
+					t.Fatal("the former leader has left no shard")
+				}
+				(&stage{world: w}).takeWithNotice(30*time.Second, append(rest, former, carrier)...)
+				w.pass(25 * time.Second)
+				w.mustHoldEveryWrite(t, last, carrier)
+			})
+		})
+	}
+}
+
+// The only machine that reaches the voter that stays has joined the shard since that last heard of it.
+func TestTheLastCopiesLeaveByAMemberThatTheLastVoterDoesNotKnow(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		const notice = 20 * time.Second
+		idle := s.machinesWhere(func(m *machine) bool { return m.replicas[s.shard] == nil })
+		carrier := idle[0]
+		at := slices.IndexFunc(s.followers, func(m *machine) bool { return m.facts.Zone != carrier.facts.Zone })
+		last, replaced := s.followers[at], s.followers[(at+1)%len(s.followers)]
+		rest := s.machinesWhere(func(m *machine) bool { return m != last && m != carrier })
+		apart := &cut{inside: []*host{&last.host}, outside: hostsOf(rest), in: true, out: true}
+		s.network.cuts = append(s.network.cuts, apart)
+		s.withhold(wire.Offer) // or the carrier might lead
+		s.takeWithNotice(notice, replaced, idle[1])
+		if !s.await(notice, func() bool { return slices.Contains(s.ledger(s.shard).newest().VoterNodes(), carrier.id) }) {
+			t.Fatalf("the machine has not joined %s", configText(s.ledger(s.shard).newest()))
+		}
+		s.write(s.near)
+		s.takeWithNotice(notice, s.machinesWhere(func(m *machine) bool { return m != last && m != replaced && m != idle[1] })...)
+		s.pass(notice)
+		s.mend(apart)
+		s.mustRecoverWhole(t)
+	})
 }
 
 // mustHoldEveryWrite requires that of the last machine, for each shard of the only one that reaches it.
