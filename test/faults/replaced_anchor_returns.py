@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An anchor's node is down until its standbys have taken over. Then all spot machines get 30 s of notice, on links too thin to copy, and it returns with its disk.
 
-Right: it keeps its copies, so `recover --accept-data-loss` finds every shard. Writes made in its absence may be missing.
+Right: its copies catch up from the log, so every shard comes back by itself, with every saved write. DOWN sets the seconds of its absence.
 Control: the node stays up.
 """
 from market import *
@@ -17,7 +17,7 @@ def story():
         m.limit(name)
     if not CONTROL:
         m.kill("n2")
-        time.sleep(9)
+        time.sleep(int(E("DOWN", 9)))
     m.reclaim(m.machines(*POOLS), 30)
     time.sleep(2)
     if not CONTROL:
@@ -28,14 +28,8 @@ def story():
         m.unlimit(name)
     for pool in POOLS[:5]:
         m.add(pool)
-    if within(15, m.healthy):
-        return "every shard came back by itself"
-    done = m.command("recover", "--all-silent", "--accept-data-loss")
-    need(done.returncode == 0, f"recover failed: {done.stderr}")
-    lost = done.stdout.count("ALL ITS DATA IS LOST")
-    expect(not lost, f"{lost} of 24 shards have no copy, though their anchor came back with its disk")
-    expect(within(60, m.healthy), f"a minute after recover, {m.health()}")
-    return f"every shard is found, {done.stdout.count('Rebuild shard')} of them by recover"
+    expect(within(60, m.healthy), f"a minute after the new machines came, {m.health()}")
+    return f"every shard came back by itself; {m.verdict()}"
 
 
 check(story, private=True)

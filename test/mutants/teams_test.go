@@ -8,8 +8,14 @@ func TestPlacementMutants(t *testing.T) {
 		caughtBy catcher
 		edit     edit
 	}{
-		"an anchor that was away is dropped": {planned("TestAnAnchorThatRestartsCostsNoCopy", "copies ordered is"),
+		"an anchor that was away is dropped": {planned("TestAnAnchorThatRestartsCostsNoCopy", "shards without an anchor is"),
 			edit{"core/planner/assess.go", " && !s.anchors(i)", ""}},
+		"an anchor is not waited for": {planned("TestAnAnchorIsAwaitedButNotForEver", "copies ordered is"),
+			edit{"core/planner/anchors.go", "s.behindSince) < longestWait", "s.behindSince) < 0"}},
+		"a copy retires an absent anchor": {simulated("TestAnAnchorReturnsByTheLog", "has not parked on its anchor"),
+			edit{"core/membership/next.go", "if anchor >= 0 {", "if anchor >= cluster.MaxMembers {"}},
+		"no log is kept for an anchor": {simulated("TestAnAnchorReturnsByTheLog", "has not parked on its anchor"),
+			edit{"core/replica/anchor.go", "if from < log.prevIndex ||", "if from > 0 ||"}},
 		"a new cell has no anchors": {simulated("TestEveryShardParksOnItsAnchor", "lose their majority"),
 			edit{"core/planner/anchors.go", "anchorCeiling = 8", "anchorCeiling = 0"}},
 		"salvage orders flood a voter": {simulated("TestSalvagesDoNotJamTheLastVoter", "lose their majority"),

@@ -23,6 +23,8 @@ type Condition struct {
 	Needed bool
 	// Stranded ones are in a cell that is being shut down. They may all return.
 	Stranded bool
+	// Awaited is true of an anchor that is away, and expected back.
+	Awaited bool
 	// Refused learners are on a node that will not take them, or are standbys that cost too much.
 	Refused bool
 }
@@ -73,9 +75,10 @@ func leaveJoint(c *cluster.Config) {
 }
 
 // promote makes voters of the learners that have caught up, each in the place
-// of a voter if need be.
+// of a voter if need be. An anchor that is away becomes the standby.
 // It returns those for which there is no place.
 func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberSet) {
+	anchor := -1
 	for i := range c.Members {
 		learner, its := &c.Members[i], conditions[i]
 		if learner.Role != cluster.Learner || learner.Retired || !its.CaughtUp || its.Expiring {
@@ -106,7 +109,12 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 			surplus = surplus.With(i)
 			continue
 		}
-		swap(c, i, out)
+		if swap(c, i, out); out >= 0 && conditions[out].Awaited {
+			anchor = out
+		}
+	}
+	if anchor >= 0 {
+		standBy(c, anchor)
 	}
 	return surplus
 }

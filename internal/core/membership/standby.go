@@ -35,12 +35,20 @@ func CallUp(c *cluster.Config, voter cluster.ReplicaID, conditions []Condition) 
 	joint := c.Next()
 	swap(&joint, in, out)
 	if stays := !conditions[out].Departing; stays {
-		joint.Members[out].Retired, joint.Members[out].Standby = false, true
+		standBy(&joint, out)
 	}
 	if !joint.Quorum(able(conditions)) {
 		return next, true
 	}
 	return joint, true
+}
+
+// standBy makes an outgoing voter the standby, and retires any other.
+func standBy(c *cluster.Config, out int) {
+	if other := c.Standby(); other >= 0 {
+		c.Members[other].Retired, c.Members[other].Standby = true, false
+	}
+	c.Members[out].Retired, c.Members[out].Standby = false, true
 }
 
 // lastCall reports whether a standby must be promoted without the planner's order: the shard

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
@@ -31,6 +33,15 @@ func (s *shard) anchoredWithout(members cluster.MemberSet) bool {
 func (s *shard) anchors(member int) bool {
 	m := s.nodes[member]
 	return m.OnDemand && !m.Full && m.fill(s.bytes) <= routineFill && !s.anchoredWithout(only(member))
+}
+
+// awaitsAnchor reports whether a lapsed standby is kept all the same. No cloud takes an on-demand machine, so it is expected
+// back, and as a member it then needs only the log. Once dropped, it would copy all its shards again through one link.
+func (s *shard) awaitsAnchor(now time.Duration) bool {
+	if !s.anchorAside || s.lapsed == 0 {
+		return false
+	}
+	return now-cmp.Or(s.nodes[first(s.lapsed)].absentSince(), s.behindSince) < longestWait
 }
 
 // squats reports whether a member takes on-demand room that is kept for rescues. Only so many anchors leave as must.

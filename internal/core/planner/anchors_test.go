@@ -79,3 +79,22 @@ func TestAnchorsLeaveRoomForRescues(t *testing.T) {
 	m.settle(time.Hour)
 	atMost(t, "shards without an anchor, with the disk that the status asked for", m.layout.shards-m.anchored(), 0)
 }
+
+// The shards are so small that a spot machine would not be waited for.
+func TestAnAnchorIsAwaitedButNotForEver(t *testing.T) {
+	t.Parallel()
+	m := settled(t, anchoredDozen.with(func(l *layout) { l.bytes = mb / 10 }))
+	h := m.onDemand()[1]
+	m.reclaim(0, h)
+	m.run(longestWait - time.Minute)
+	m.restart(h)
+	m.settle(time.Hour)
+	atMost(t, "copies ordered", m.orders[wire.AddReplica], 0)
+	atMost(t, "shards without an anchor", m.layout.shards-m.anchored(), 0)
+
+	m.reclaim(0, h)
+	m.run(longestWait + time.Minute)
+	m.settle(time.Hour)
+	atMost(t, "shards without an anchor, once it is given up", m.layout.shards-m.anchored(), 0)
+	atMost(t, "shards without a standby", m.withoutStandby(), 0)
+}

@@ -42,6 +42,8 @@ type needs struct {
 	missing cluster.MemberSet
 	// standby is one that is staying, built or not, and lapsed one that is not.
 	standby, lapsed cluster.MemberSet
+	// anchorAside says that the standby, staying or not, is its anchor.
+	anchorAside bool
 	// useless are the learners to drop.
 	useless cluster.MemberSet
 	// keeps is how many safe copies it would keep without each member, or zero if that one is not spare.
@@ -90,6 +92,7 @@ func (p *Planner) assess(s *shard) {
 func (p *Planner) assessStandby(s *shard, i int) {
 	m := s.nodes[i]
 	_, sharesPool := membership.Target(&s.config, i)
+	s.anchorAside = s.anchors(i) && !m.Departing() && !sharesPool && !s.misfiled(i)
 	unwanted := (!p.standbys || m.OnDemand || m.Full || m.fill(s.bytes+p.largest) > routineFill) && !s.anchors(i) // that one votes again
 	if m.cond >= leaving || p.hopeless(s, i) || s.misfiled(i) || sharesPool || (unwanted && !s.short()) {
 		s.lapsed = only(i)

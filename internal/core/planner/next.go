@@ -92,7 +92,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 	}
 	// A standby that cannot be promoted gives up its pool, unless it is one of few sources.
 	promotable, spare := s.promotable(), s.standby|s.lapsed
-	if promotable {
+	if promotable || s.awaitsAnchor(p.now) {
 		spare = 0
 	} else if s.safe < cluster.SavePools && spare&^s.behind != 0 && s.nodes[first(spare)].cond == leaving {
 		if m := s.nodes[first(spare)]; s.prolongedBy(m, s.replacedBy(m)) {
@@ -103,7 +103,11 @@ func (p *Planner) replaceVoter(s *shard) step {
 	if promotable && (s.safe < cluster.ReplicationFactor-1 || voter < 0 || !s.promotionWorsens(voter)) {
 		return p.promoteFor(s, voter)
 	}
-	opening := s.opening(s.failing|spare|s.useless, false, min(s.safe, cluster.ReplicationFactor-1))
+	vacated := s.failing | spare | s.useless
+	if s.awaitsAnchor(p.now) { // it lends its pool, and stays
+		vacated |= s.lapsed
+	}
+	opening := s.opening(vacated, false, min(s.safe, cluster.ReplicationFactor-1))
 	to := p.destination(s, &opening)
 	if to != nil && s.unreached != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening) {
 		to = p.bestDestination(s, &opening, nil) // another try at an unreached machine beats waiting
@@ -195,6 +199,9 @@ func (p *Planner) mayAwaitZone(s *shard, o *opening) bool {
 func (p *Planner) replaceStandby(s *shard) step {
 	if s.standby != 0 {
 		return step{}
+	}
+	if s.awaitsAnchor(p.now) {
+		return step{class: rebuild, why: whyReplacements}
 	}
 	restarting := s.lapsed != 0 && p.fleet.mayBeRestarting(s.nodes[first(s.lapsed)])
 	build, waits := step{}, restarting || p.fleet.awaitsReplacement(s)

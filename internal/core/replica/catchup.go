@@ -75,6 +75,8 @@ func (l *leader) followCatchUps() {
 			keep = min(keep, f.move.KeepFrom())
 		case f.catchUp.allowance != 0:
 			keep = min(keep, max(f.match, 1))
+		case missedByAnchor(l, f) != 0:
+			keep = min(keep, missedByAnchor(l, f))
 		case f.match == 0 && log.keepFrom != 0 && !f.peer.Silent():
 			keep = min(keep, log.keepFrom) // the last leader may have kept it for this one
 		}

@@ -1,0 +1,6 @@
+# Tests changed for anchors that return
+
+| Test | Old | New | Why it is as strict |
+|---|---|---|---|
+| `test/faults/replaced_anchor_returns.py` | Passed if `recover --accept-data-loss` found every shard, and all were healthy a minute later | All must be healthy within a minute without `recover`, and the traffic's record is judged | The story is the same, and it allows less |
+| The planted bug "an anchor that was away is dropped" | Its test failed on the copies ordered | The same test fails on its next line, the shards without an anchor | The planted anchor is now awaited, and never votes again. The test is unchanged |
