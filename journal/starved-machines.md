@@ -80,7 +80,7 @@ These are single runs, on eight cores of a machine that was busy otherwise. They
 | The stamp, with `SPOTKV_TICK=never` | 7,931 | 73 |
 | All four changes | 6,661 | 13 |
 
-No test of the simulation shows these, since its boxes do not tick, and have no links between zones. Not tried: a window that reacts to lost packets.
+No test of the simulation shows these, since its boxes do not tick, and have no links between zones. Each now has a test of its own, which fails without it: three in `router/congestion_test.go`, and `TestACarriedPollsStampCountsTheWaitForOtherVoters`. Not tried: a window that reacts to lost packets.
 
 ## On real processes
 
