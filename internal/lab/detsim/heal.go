@@ -80,6 +80,11 @@ func (w *world) supplyMissingPools() {
 	}
 }
 
+// awaited is true of an on-demand machine that has gone too lately for the cluster to give up its anchors.
+func (m *machine) awaited(now time.Duration) bool {
+	return m != nil && m.gone && m.facts.OnDemand && now-m.goneAt < 10*time.Minute
+}
+
 // trueProblem looks at the replicas themselves.
 func (w *world) trueProblem() problem {
 	for _, m := range w.machinesWhere((*machine).twinned) {
@@ -107,6 +112,7 @@ func (w *world) trueProblem() problem {
 			switch _, s := w.survivor(shard, &member, harm{}); {
 			case !votes(&member) && !member.Standby:
 				return problem{"a shard keeps a learner", detail}
+			case member.Standby && w.homes[member.Node].awaited(w.now):
 			case s == nil:
 				return problem{"a shard keeps a " + role + " that has no replica", fmt.Sprint(member.Node, " in ", detail)}
 			case s.doubtful:
