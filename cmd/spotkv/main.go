@@ -23,6 +23,7 @@ type commands struct {
 	Locate   locateCommand   `cmd:"" help:"Show which machines hold a key."`
 	Wait     waitCommand     `cmd:"" help:"Wait until every shard is healthy."`
 	Drain    drainCommand    `cmd:"" help:"Move every replica off a machine."`
+	Growth   growthCommand   `cmd:"" help:"Let shards split and cells be added, or stop that. First upgrade every gateway and Go client."`
 	Standbys standbysCommand `cmd:"" help:"Turn the sixth copy of every shard on or off."`
 	Recover  recoverCommand  `cmd:"" help:"Rebuild shards whose majority is lost for good."`
 	Backup   backupCommand   `cmd:"" help:"Copy a running cluster's data to a directory or to S3."`

@@ -20,6 +20,7 @@ type simCommand struct {
 	Machines simMachinesCommand `cmd:"" help:"List the machines."`
 	Status   simStatusCommand   `cmd:"" help:"Show the cluster's status."`
 	Locate   simLocateCommand   `cmd:"" help:"Show which machines hold a key."`
+	Add      simAddCommand      `cmd:"" help:"Start more spot machines."`
 	Reclaim  simReclaimCommand  `cmd:"" help:"Take back a machine or a pool, with its disk."`
 	Crash    simActCommand      `cmd:"" help:"Kill a machine's process, and keep its disk."`
 	PowerOff simActCommand      `cmd:"" help:"Crash a machine so that its next start is a reboot."`
@@ -102,6 +103,16 @@ func (c *simLocateCommand) Run() error {
 		fmt.Println(location)
 		return nil
 	})
+}
+
+type simAddCommand struct {
+	simDir
+	Pool  string `required:"" placeholder:"NAME" help:"Their pool, which may be new."`
+	Count int    `default:"1" help:"How many."`
+}
+
+func (c *simAddCommand) Run() error {
+	return c.with(func(client *provider.Client) error { return client.Add(provider.Add{Pool: c.Pool, Count: c.Count}) })
 }
 
 type simReclaimCommand struct {

@@ -35,6 +35,7 @@ type simUpCommand struct {
 	CPUs          int            `name:"cpus" placeholder:"N" help:"Each node's processors (default: twice its share of this box's, from 2 to 8)."`
 	Cloud         string         `default:"aws" enum:"aws,gcp,azure" help:"Whose format the notices have: aws, gcp or azure."`
 	NoNamespaces  bool           `help:"Run on plain loopback, with no link limits and no cuts."`
+	growthFlags
 }
 
 func (c *simUpCommand) check() error {
@@ -58,6 +59,10 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	if err := c.check(); err != nil {
 		return err
 	}
+	growth, err := c.growth(cluster.Growth{})
+	if err != nil {
+		return err
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err
@@ -78,7 +83,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 		Dir: c.Dir, Binary: binary, Machines: machines, Shards: c.Shards, Cells: c.Cells, Port: int(c.Port), ClusterPort: c.ClusterPort, AllowFlush: c.AllowFlush,
 		MemoryMB: cmp.Or(c.MemoryMB, c.share(768, 256, 2048)), CPUs: cmp.Or(c.CPUs, c.share(2, 2, 8)),
 		Cloud: c.Cloud, ZoneMbit: c.ZoneMbit, ReplaceAfter: c.ReplaceAfter, NoNamespaces: c.NoNamespaces,
-		ZoneDelay: c.ZoneDelay, DiskReadDelay: c.DiskReadDelay, SlowDisks: c.SlowDisk, NoStandbys: c.NoStandbys,
+		ZoneDelay: c.ZoneDelay, DiskReadDelay: c.DiskReadDelay, SlowDisks: c.SlowDisk, NoStandbys: c.NoStandbys, Growth: growth,
 	}, printLine)
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -28,6 +28,11 @@ type CellSummary struct {
 	StandbysSet Millis `json:"standbys_set,omitempty"`
 	// Fenced are all of its machines that a recovery has given up, in order.
 	Fenced []NodeID `json:"fenced,omitempty"`
+	// Growth is for the whole cluster. GrowthSet rises whenever an operator sets it.
+	Growth    Growth `json:"growth,omitzero"`
+	GrowthSet Millis `json:"growth_set,omitempty"`
+	// Open means that a cell which was added has once had enough machines for shards. It stays set.
+	Open bool `json:"open,omitempty"`
 }
 
 // Merge returns the later of two rows of a cell, with what only an operator or an upgrade can change taken from
@@ -40,6 +45,12 @@ func (s CellSummary) Merge(other CellSummary) CellSummary {
 	added := other.StandbysSet > s.StandbysSet
 	if added {
 		s.NoStandbys, s.StandbysSet = other.NoStandbys, other.StandbysSet
+	}
+	if other.GrowthSet > s.GrowthSet {
+		s.Growth, s.GrowthSet, added = other.Growth, other.GrowthSet, true
+	}
+	if other.Open && !s.Open {
+		s.Open, added = true, true
 	}
 	if fenced := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Fenced, other.Fenced)))); len(fenced) > len(s.Fenced) {
 		s.Fenced, added = fenced, true

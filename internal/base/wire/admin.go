@@ -35,8 +35,12 @@ type Description struct {
 // Create asks a seed to found a cluster of the machines waiting there. Done answers it.
 type Create struct {
 	Spec       cluster.Spec
-	NoStandbys bool `cbor:",omitempty"`
+	NoStandbys bool           `cbor:",omitempty"`
+	Growth     cluster.Growth `cbor:",omitzero"`
 }
+
+// SetGrowth asks a planner to change how the cluster grows. Done answers it.
+type SetGrowth struct{ Growth cluster.Growth }
 
 // Drain asks a node to give up its replicas, or to stop doing so. Done answers it.
 type Drain struct {

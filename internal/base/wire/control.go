@@ -23,6 +23,7 @@ var controlTypes = []Control{
 	(*Pace)(nil), (*SetStandbys)(nil),
 	(*Errand)(nil), (*Relay)(nil),
 	(*trustClocks)(nil),
+	(*SetGrowth)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

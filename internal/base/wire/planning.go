@@ -38,6 +38,8 @@ type Report struct {
 	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.
 	HotKeys []KeyFigure `cbor:"30,keyasint,omitempty"`
 	Resized []KeyFigure `cbor:"31,keyasint,omitempty"`
+	// HotTags goes with HotKeys, and sums all the keys of each tag.
+	HotTags []KeyFigure `cbor:"32,keyasint,omitempty"`
 }
 
 // Held sums all the replicas on a node.

@@ -49,6 +49,8 @@ type MapQuery struct {
 	Paging    Paging `cbor:",omitempty"`
 	// Routed is how many of the cell's shards the sender has a route for. Its turns come sooner while it lacks some.
 	Routed int `cbor:",omitempty"`
+	// Cells is how many the sender knows, unless it is zero. If there are more it gets the atlas, despite SkipAtlas.
+	Cells int `cbor:",omitempty"`
 	// Wanted are shards whose routes the sender needs now.
 	Wanted []cluster.ShardID `cbor:",omitempty"`
 }

@@ -40,7 +40,8 @@ type CellStatus struct {
 	// StandbyWaits says why shards that lack a standby are not being given one now.
 	StandbyWaits []Wait `json:"standby_waits,omitempty" cbor:",omitempty"`
 	// AnchorsLack is the bytes of on-demand space that it would take to anchor every shard.
-	AnchorsLack int64 `json:"anchors_lack_bytes,omitempty" cbor:",omitempty"`
+	AnchorsLack int64          `json:"anchors_lack_bytes,omitempty" cbor:",omitempty"`
+	Growth      cluster.Growth `json:"growth,omitzero"`
 	// Unknown counts the shards that no leader has reported.
 	Unknown int `json:"unknown,omitempty" cbor:",omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.

@@ -1,6 +1,6 @@
 // Package hotspots finds the hottest and the largest keys, for the status. Leaders gather
 // them, they ride on the reports that nodes send anyway, and the planner's node keeps them.
-// Nothing is decided by them, so a lost report or a new planner only leaves a gap.
+// They only keep a shard from a useless split, so a lost report or a new planner only leaves a gap.
 package hotspots
 
 import (

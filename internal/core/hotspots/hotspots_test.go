@@ -23,15 +23,16 @@ func TestAHotKeyAmongManyCountsOnceARequest(t *testing.T) {
 				s.Count(7, &wire.Request{Seq: seq, Shard: 4}, 2, []byte(name))
 			}
 		}
-		if len(s.counts) > counters {
+		if len(s.keys) > counters {
 			t.Fatal("too many counters")
 		}
 	}
-	if s.Take(window-1) != nil {
+	if early, _ := s.Take(window - 1); early != nil {
 		t.Error("it reported within the window")
 	}
 	var report wire.Report
-	if err := codec.Unmarshal(codec.Marshal(&wire.Report{HotKeys: s.Take(window)}), &report); err != nil {
+	keys, _ := s.Take(window)
+	if err := codec.Unmarshal(codec.Marshal(&wire.Report{HotKeys: keys}), &report); err != nil {
 		t.Fatal(err)
 	}
 	var b Board
@@ -40,7 +41,8 @@ func TestAHotKeyAmongManyCountsOnceARequest(t *testing.T) {
 	if len(hot) != 1 || hot[0].Figure < 22_500 || hot[0].Figure > 27_500 || !hot[0].Cut || hot[0].DB != 2 || hot[0].Shard != 4 || !strings.HasPrefix(string(hot[0].Name), "hot\xff") {
 		t.Errorf("got %+v, want one key at 25,000 a second", hot)
 	}
-	if hot, _ := b.Keys(3 * window); len(hot)+len(s.Take(3*window)) > 0 {
+	keys, _ = s.Take(3 * window)
+	if hot, _ := b.Keys(3 * window); len(hot)+len(keys) > 0 {
 		t.Error("the key stayed hot")
 	}
 }
@@ -88,5 +90,15 @@ func BenchmarkSampler(b *testing.B) {
 		if Picks(7, q.Seq) {
 			s.Count(7, &q, 0, fmt.Append(nil, "cart:", q.Seq))
 		}
+	}
+}
+
+func TestATagOfManyKeysIsHot(t *testing.T) {
+	var s Sampler
+	for seq := range uint64(1000) {
+		s.Count(1, &wire.Request{Seq: seq + 1}, 0, fmt.Append(nil, "{sale}", seq))
+	}
+	if keys, tags := s.Take(window); len(keys) > 0 || len(tags) != 1 || tags[0].Name != "sale" || tags[0].Figure != 1000<<sampleBits/5 {
+		t.Errorf("keys %v and tags %v", keys, tags)
 	}
 }

@@ -19,11 +19,11 @@ const (
 	leastSamples = 4
 )
 
-// Sampler counts a sample of the requests to a node's leaders by key, in a Misra-Gries
-// summary. A quorum read asks three voters, but always the leader, so it counts once.
+// Sampler counts a sample of the requests to a node's leaders by key and by tag.
+// A quorum read asks three voters, but always the leader, so it counts once.
 type Sampler struct {
-	counts map[wire.Key]int64
-	began  time.Duration
+	keys, tags summary
+	began      time.Duration
 	// recent has the last requests counted, so that a second try is not.
 	recent [16]uint64
 	next   int
@@ -47,30 +47,43 @@ func (s *Sampler) Count(session cluster.NodeID, q *wire.Request, db uint8, name 
 		return
 	}
 	s.recent[s.next], s.next = id, (s.next+1)%len(s.recent)
-	if s.counts == nil {
-		s.counts = map[wire.Key]int64{}
+	if s.keys == nil {
+		s.keys, s.tags = summary{}, summary{}
 	}
-	if key := keyOf(q.Shard, db, name); len(s.counts) < counters || s.counts[key] > 0 {
-		s.counts[key]++
+	s.keys.count(keyOf(q.Shard, db, name))
+	s.tags.count(keyOf(q.Shard, 0, cluster.Tag(name)))
+}
+
+// summary keeps the most frequent of what it counts, by the method of Misra and Gries.
+type summary map[wire.Key]int64
+
+func (s summary) count(key wire.Key) {
+	if len(s) < counters || s[key] > 0 {
+		s[key]++
 		return
 	}
-	for key, n := range s.counts {
-		if s.counts[key] = n - 1; n == 1 {
-			delete(s.counts, key)
+	for key, n := range s {
+		if s[key] = n - 1; n == 1 {
+			delete(s, key)
 		}
 	}
 }
 
-// Take returns the hottest keys in requests a second, once in each window.
-func (s *Sampler) Take(now time.Duration) []wire.KeyFigure {
+// Take returns the hottest keys and tags in requests a second, once in each window.
+func (s *Sampler) Take(now time.Duration) (keys, tags []wire.KeyFigure) {
 	elapsed := now - s.began
 	if elapsed < window {
-		return nil
+		return nil, nil
 	}
-	hot := slices.DeleteFunc(list(s.counts), func(k wire.KeyFigure) bool { return k.Figure < leastSamples })
+	keys, tags = s.keys.hottest(elapsed), s.tags.hottest(elapsed)
+	s.keys, s.tags, s.began = nil, nil, now
+	return keys, tags
+}
+
+func (s summary) hottest(elapsed time.Duration) []wire.KeyFigure {
+	hot := slices.DeleteFunc(list(s), func(k wire.KeyFigure) bool { return k.Figure < leastSamples })
 	for i := range hot {
 		hot[i].Figure = int64(float64(hot[i].Figure<<sampleBits) / elapsed.Seconds())
 	}
-	s.counts, s.began = nil, now
 	return Greatest(hot, Listed)
 }

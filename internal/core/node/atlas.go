@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -128,6 +129,7 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	}
 	row.Readable = min(row.Readable, c.roster.Readable())
 	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, nil
+	row.Growth, row.GrowthSet = old.Growth, old.GrowthSet
 	for _, m := range c.fencedInCell() {
 		row.Fenced = append(row.Fenced, m.ID)
 	}
@@ -141,14 +143,26 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	}
 }
 
-// setStandbys puts an operator's wish in this cell's row. The whole cell hears
+// grant puts an operator's wish in this cell's row. The whole cell hears
 // at once, so that whichever node plans next writes the same.
-func (c *cells) setStandbys(on bool) {
+func (c *cells) grant(wish wire.Control) error {
 	row := c.atlas[c.Self().Cell]
-	row.NoStandbys, row.Stamp = !on, max(row.Stamp+1, c.time)
-	row.StandbysSet = row.Stamp
+	row.Stamp = max(row.Stamp+1, c.time)
+	switch wish := wish.(type) {
+	case *wire.SetStandbys:
+		row.NoStandbys, row.StandbysSet = !wish.On, row.Stamp
+	case *wire.SetGrowth:
+		if c.format() < cluster.Format6 {
+			return errors.New("the upgrade of the nodes has not ended: see `spotkv status`, and try again")
+		} else if err := wish.Growth.Validate(); err != nil {
+			return err
+		}
+		_, last := c.atlas.Growth()
+		row.Growth, row.GrowthSet = wish.Growth, max(last+1, c.time)
+	}
 	c.merge([]cluster.CellSummary{row})
 	c.tellCell(row)
+	return nil
 }
 
 func (c *cells) tellCell(rows ...cluster.CellSummary) {
@@ -248,4 +262,8 @@ func (c *cells) format() cluster.Format {
 		format = max(format, c.host.Format)
 	}
 	return max(format, cluster.Format5)
+}
+
+func (c *cells) homeOf(shard cluster.ShardID) cluster.CellID {
+	return c.spec.HomeOf(shard, c.atlas.Homes(c.spec))
 }

@@ -34,13 +34,13 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		}
 	case *wire.Drain:
 		n.onDrain(from, c)
-	case *wire.SetStandbys:
+	case *wire.SetStandbys, *wire.SetGrowth:
 		if n.planning.planner == nil {
 			n.done(from, 0, errors.New("this node no longer plans for its cell: try again"))
 			return
 		}
-		n.cells.setStandbys(c.On)
-		n.keeper.save(func() { n.done(from, 0, nil) })
+		err := n.cells.grant(c)
+		n.keeper.save(func() { n.done(from, 0, err) })
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)

@@ -26,7 +26,7 @@ func (n *Node) sendErrands() {
 }
 
 func (n *Node) onErrand(e *wire.Errand) {
-	if !n.owners.Has(e.To) {
+	if e.To >= cluster.MaxShards {
 		return
 	}
 	taken, leader := n.host.Serving.TakeErrand(e)
@@ -42,7 +42,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 		n.out.Control(next, passed)
 	}
 	// This node cannot tell which machines of another cell are dead. The first in its row wrote that, so it ran lately.
-	if cell := n.owners.CellOf(e.To); cell != n.Self().Cell {
+	if cell := n.cells.homeOf(e.To); cell != n.Self().Cell {
 		if row := n.cells.atlas[cell].Contacts; len(row) > 0 && row[0].ID != next.ID {
 			n.out.Control(row[0], passed)
 		}
@@ -52,7 +52,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 // towards returns the next machine for an errand whose leader this node does not know, or none.
 func (n *Node) towards(e *wire.Errand) cluster.Contact {
 	var choices []cluster.Contact
-	switch cell := n.owners.CellOf(e.To); {
+	switch cell := n.cells.homeOf(e.To); {
 	case cell != n.Self().Cell:
 		choices = n.cells.atlas[cell].Contacts
 	case n.planning.planner != nil:

@@ -121,7 +121,7 @@ func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
 		err = errors.New("a cluster needs an id")
 	}
 	if err == nil {
-		err = f.checkPledge(spec.ID)
+		err = errors.Join(f.checkPledge(spec.ID), order.Growth.Validate())
 	}
 	if err == nil {
 		err = planner.Found(spec, founders)
@@ -136,6 +136,9 @@ func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
 	for cell := range f.cells.atlas {
 		row := &f.cells.atlas[cell]
 		row.Required, row.NoStandbys = f.cells.atlas.ReadableFormat(), order.NoStandbys
+		if order.Growth != (cluster.Growth{}) && row.Required >= cluster.Format6 {
+			row.Growth, row.GrowthSet = order.Growth, 1
+		}
 	}
 	self := founders[slices.IndexFunc(founders, func(m cluster.Machine) bool { return m.ID == f.Self().ID })]
 	f.founders, f.at = founders, f.now.Mono
@@ -167,7 +170,7 @@ func (f *founding) tick() time.Duration {
 }
 
 func (f *founding) summarize(cell cluster.CellID, founders []cluster.Machine) cluster.CellSummary {
-	p := planner.New(f.owners.ShardsIn(cell), cell, f.Self().ID, f.env.Rand)
+	p := planner.New(f.spec, cell, f.Self().ID, f.env.Rand)
 	p.Advance(f.now.Mono, f.time)
 	machines := make([]planner.Machine, len(founders))
 	for i, m := range founders {

@@ -38,7 +38,7 @@ func (n *Node) followPlanner() {
 	}
 	if n.planning.planner == nil {
 		n.env.Log.Info("planning for the cell", "cell", self.Cell)
-		n.planning.planner = planner.New(n.owners.ShardsIn(self.Cell), self.Cell, self.ID, n.env.Rand)
+		n.planning.planner = planner.New(n.spec, self.Cell, self.ID, n.env.Rand)
 		n.planning.planner.Advance(n.now.Mono, n.time)
 	}
 	n.planning.machinesStale = true
@@ -61,6 +61,7 @@ func (n *Node) currentPlanner() *planner.Planner {
 	}
 	if p.planner != nil {
 		p.planner.SetDelays(n.roster.Stretch(), n.roster.SlowTrip())
+		p.planner.SetAtlas(n.cells.atlas)
 		p.planner.SetStandbys(n.cells.atlas.Standbys(n.Self().Cell))
 	}
 	return p.planner
@@ -126,8 +127,9 @@ func (n *Node) onMapQuery(from cluster.NodeID, query *wire.MapQuery) {
 	} else {
 		reply.Silent = n.silentPeers()
 	}
-	if !query.SkipAtlas && n.cells.atlas.Version() != query.Atlas {
-		reply.Atlas = n.cells.atlas.Brief()
+	homes := n.cells.atlas[:n.cells.atlas.Homes(n.spec)]
+	if grown := query.Cells != 0 && query.Cells < len(homes); grown || (!query.SkipAtlas && homes.Version() != query.Atlas) {
+		reply.Atlas = homes.Brief()
 	}
 	if p := n.currentPlanner(); p != nil {
 		p.AddRoutes(query, reply)

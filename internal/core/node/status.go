@@ -59,7 +59,9 @@ func (n *Node) status(p *planner.Planner) *wire.CellStatus {
 			m.Deadline += n.clock.Lead()
 		}
 	}
+	status.Growth, _ = n.cells.atlas.Growth()
 	h := &status.Hotspots
+	h.TooHot = hotspots.Greatest(h.TooHot, hotspots.Listed)
 	h.Shards = hotspots.Busiest(p.ShardLoads())
 	h.Hottest, h.Large = n.planning.keys.Keys(n.now.Mono)
 	return status

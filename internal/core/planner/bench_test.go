@@ -80,7 +80,7 @@ func BenchmarkCalls(b *testing.B) {
 	run("sweeping-plan", func() { p.sweepAt = 0; p.Plan() })
 	run("status", func() { p.Status() })
 	run("routes", func() { p.Routes(wire.MapCursor{}) })
-	run("new", func() { New(m.spec.Map().ShardsIn(0), 0, 1, m.rnd) })
+	run("new", func() { New(m.spec, 0, 1, m.rnd) })
 	run("place", func() { Place(m.spec.ID, m.spec.Map().ShardsIn(0), 0, founders, false) })
 }
 

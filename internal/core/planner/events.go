@@ -74,7 +74,7 @@ func (e *EventLog) noteMachine(p *Planner, m *machine, first bool, log *slog.Log
 func (e *EventLog) countShards(p *Planner, log *slog.Logger) {
 	var counts [healthy + 1]int
 	for i := range p.shards {
-		counts[p.examine(&p.shards[i]).state]++
+		counts[p.examine(p.shards[i]).state]++
 	}
 	if counts != e.shards {
 		log.Log(context.Background(), warnIf(counts[parked]+counts[unavailable] > 0), "the cell's shards",

@@ -45,7 +45,7 @@ func (p *Planner) noteRival(s *shard, from *machine, r *wire.ShardReport) {
 // resignRivals notes those that a machine no longer leads.
 func (p *Planner) resignRivals(m *machine, r *wire.Report) {
 	for i := 0; p.anyRival && i < len(p.shards); i++ {
-		if s := &p.shards[i]; s.rival != nil && s.rival.leader == m && (r.Full || slices.Contains(r.Resigned, s.id)) {
+		if s := p.shards[i]; s.rival != nil && s.rival.leader == m && (r.Full || slices.Contains(r.Resigned, s.id)) {
 			s.rival.endedAt = cmp.Or(s.rival.endedAt, p.now)
 		}
 	}
@@ -94,7 +94,7 @@ func (p *Planner) mayBeForked(s *shard) bool {
 // halted returns the shards that are forked.
 func (p *Planner) halted() (ids []cluster.ShardID) {
 	for i := 0; p.anyRival && i < len(p.shards); i++ {
-		if s := &p.shards[i]; p.forked(s) {
+		if s := p.shards[i]; p.forked(s) {
 			ids = append(ids, s.id)
 		}
 	}

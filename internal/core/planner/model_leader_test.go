@@ -23,6 +23,7 @@ type replicaSet struct {
 	leader *host
 	bytes  int64
 	load   float64
+	oneTag bool
 	// empty are the learners that have no copy yet.
 	empty  []cluster.ReplicaID
 	behind []cluster.ReplicaID
@@ -133,6 +134,9 @@ func (m *model) remove(s *replicaSet, id cluster.ReplicaID) {
 // obey carries out an order, and fails the test if it breaks a rule.
 func (m *model) obey(o Order) {
 	s := m.sets[m.planner.shard(o.Shard).index]
+	if s.id != o.Shard { // the planner may have heard of children in another order
+		s = m.sets[slices.IndexFunc(m.sets, func(s *replicaSet) bool { return s.id == o.Shard })]
+	}
 	if s.leader == nil || s.leader.ID != o.To || s.config.Version != o.Version || !m.quorate(s) {
 		return
 	}
@@ -152,6 +156,8 @@ func (m *model) obey(o Order) {
 		}
 	case wire.AddReplica:
 		m.addLearner(s, m.byID[o.Node], o.Replica, o.Standby)
+	case wire.SplitShard:
+		m.split(s)
 	case wire.Prefer:
 		if next, ok := membership.Prefer(&s.config, o.Replica); ok {
 			m.commit(s, next)

@@ -95,7 +95,7 @@ type model struct {
 	shortfall float64
 	noParking bool
 
-	orders [wire.Prefer + 1]int
+	orders [wire.SplitShard + 1]int
 	// copied is the bytes of all snapshots, and crossed of those that had no source in their own zone.
 	copied, crossed int64
 	parkedTime      time.Duration
@@ -191,7 +191,7 @@ func (m *model) join(pool, count int) (joined []*host) {
 
 // takeOver replaces the planner with one that the nodes do not know is new.
 func (m *model) takeOver() {
-	m.planner = New(m.spec.Map().ShardsIn(m.cell), m.cell, 1, rand.New(rand.NewPCG(m.rnd.Uint64(), 0)))
+	m.planner = New(m.spec, m.cell, 1, rand.New(rand.NewPCG(m.rnd.Uint64(), 0)))
 	m.planner.SetStandbys(m.layout.standbys)
 	m.tableAt = append(m.tableAt, m.now)
 }

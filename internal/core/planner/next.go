@@ -22,6 +22,7 @@ const (
 	promotion               // the standby takes a voter's place
 	repair                  // a copy for a voter that is lacking, failing or on a full machine
 	leadership              // the leader moves to a cooler machine
+	splitting               // a large or hot shard is halved
 	mending                 // a voter leaves a crowded zone, a nearly full machine, or on-demand room that is kept for rescues
 	rebuild                 // a standby is built, or dropped
 	refining                // a move for any other gain in spread
@@ -73,14 +74,17 @@ func (p *Planner) next(s *shard) step {
 	if to := p.betterLeader(s); to != nil {
 		return step{class: leadership, order: order{action: wire.MoveLeader, to: to}}
 	}
-	standby, before := p.replaceStandby(s), classes
-	if standby.class != none || p.now < p.calmAt {
+	routine, before := p.replaceStandby(s), classes
+	if split := p.splits.next(s); split.class != none && routine.action == 0 {
+		routine = split
+	}
+	if routine.class != none || p.now < p.calmAt {
 		before = rebuild
 	}
 	if move := p.bestMove(s, before); move.class != none {
 		return move
 	}
-	return standby
+	return routine
 }
 
 // replaceVoter makes up for a voter that is lacking or must go: by a promotion, unless there

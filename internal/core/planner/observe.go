@@ -49,6 +49,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		p.observeShard(m, &r.Shards[i])
 	}
 
+	p.splits.observe(r.HotTags)
 	p.noteHalts(r.Halted)
 	for _, stray := range r.Strays {
 		p.observeStray(m, stray)
@@ -92,7 +93,7 @@ func (s *shard) lastsAsLongAs(other *machine, now time.Duration) bool {
 }
 
 func (p *Planner) observeStray(from *machine, stray wire.Stray) {
-	s := p.shard(stray.Shard)
+	s := p.expect(stray.Shard)
 	if s == nil {
 		return
 	}
@@ -131,7 +132,7 @@ func (p *Planner) resigned(m *machine, r *wire.Report) *bitset.BitSet {
 // resign notes that a machine leads none of some shards. At is when it said so itself, or zero.
 func (p *Planner) resign(m *machine, shards *bitset.BitSet, at time.Duration) {
 	for i, ok := shards.NextSet(0); ok; i, ok = shards.NextSet(i + 1) {
-		if s := &p.shards[i]; s.leader == m {
+		if s := p.shards[i]; s.leader == m {
 			p.update(s, func() { s.setLeader(nil) })
 			s.ledUntil, s.resignedAt = p.now, at
 		}
@@ -148,8 +149,8 @@ func (s *shard) setLeader(m *machine) {
 }
 
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
-	s := p.shard(r.Shard)
-	if s == nil {
+	s := p.expect(r.Shard)
+	if s == nil || !p.spec.Valid(r.Shard, r.Config.Depth) {
 		return
 	}
 	if p.noteRival(s, from, r); cmp.Or(cmp.Compare(r.Config.Version, s.config.Version), cmp.Compare(r.Term, s.term)) < 0 {
@@ -160,7 +161,12 @@ func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 		return
 	}
 	elected := r.Term != s.term || s.leader != from
-	rerouted := elected || (reconfigured && !slices.Equal(s.config.VoterNodes(), r.Config.VoterNodes()))
+	split := r.Config.Depth != s.config.Depth
+	if split {
+		noteChildren(p, s, r)
+		s.ripeness = ripeness{}
+	}
+	rerouted := elected || split || (reconfigured && !slices.Equal(s.config.VoterNodes(), r.Config.VoterNodes()))
 	p.update(s, func() {
 		if reconfigured {
 			p.reconfigure(s, &r.Config)

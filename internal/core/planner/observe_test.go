@@ -18,7 +18,7 @@ type rig struct {
 }
 
 func newRig(shards uint32) *rig {
-	r := &rig{Planner: New(cluster.Spec{ID: 1, Shards: shards, Cells: 1}.Map().ShardsIn(0), 0, 1, rand.New(rand.NewPCG(1, 1)))}
+	r := &rig{Planner: New(cluster.Spec{ID: 1, Shards: shards, Cells: 1}, 0, 1, rand.New(rand.NewPCG(1, 1)))}
 	var machines []cluster.Machine
 	for i := range 6 {
 		machines = append(machines, dozen.machine(cluster.NodeID(i+1), i))

@@ -310,7 +310,7 @@ func checkBooks(t *testing.T, p *Planner) {
 	t.Helper()
 	for _, sign := range []int{-1, +1} {
 		for i := range p.shards {
-			p.book(&p.shards[i], sign)
+			p.book(p.shards[i], sign)
 		}
 		for _, m := range p.fleet.machines {
 			if rest := (books{load: m.load}); sign < 0 && (m.books != rest || m.load*m.load > 1e-6) {

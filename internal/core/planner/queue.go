@@ -184,6 +184,8 @@ func (p *Planner) mayStart(s *shard, next step) bool {
 	switch {
 	case next.action == 0 || p.heldBack(next.class):
 		return false
+	case next.action == wire.SplitShard:
+		return p.now >= s.leader.splitsAt
 	case next.action != wire.AddReplica:
 		return true
 	case next.class > repair && (slices.Max(next.to.group.waiting[:next.class]) > 0 || (next.class == mending && p.now < p.calmAt)):
@@ -194,6 +196,10 @@ func (p *Planner) mayStart(s *shard, next step) bool {
 
 // send gives a shard's leader an order. The shard gets no other until this one is answered or its time is up.
 func (p *Planner) send(s *shard, next step) {
+	if next.action == wire.SplitShard {
+		p.splits.send(s)
+		return
+	}
 	o := next.order
 	o.at = p.now
 	if next.class != rescue || p.pacing.credit >= 1 {

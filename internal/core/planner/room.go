@@ -149,7 +149,7 @@ func (p *Planner) makeRoom(m *machine) {
 func (p *Planner) giveUp(m *machine, bytes int64, least int, may func(*shard) bool) {
 	for keeps := int8(cluster.ReplicationFactor); int(keeps) >= least; keeps-- {
 		for i, ok := m.holds.NextSet(0); ok && m.freeing < bytes; i, ok = m.holds.NextSet(i + 1) {
-			s := &p.shards[i]
+			s := p.shards[i]
 			if s.keeps[s.position(m)] == keeps && p.now >= s.yieldsUntil && s.orderable() && s.ignored < 2 && may(s) {
 				m.freeing, m.freedAt = m.freeing+s.bytes, p.now+freeingTime
 				s.yields, s.yieldsDownTo, s.yieldsUntil, p.anyStale = s.idOf(s.position(m)), min(keeps, cluster.SavePools), m.freedAt, true

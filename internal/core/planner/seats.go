@@ -51,7 +51,7 @@ func flaw(others *sites, at site) int {
 }
 
 // reviewTeams keeps every seat filled. While lost machines are awaited, it moves no byte that their replacements would move again.
-func (f *fleet) reviewTeams(shards []shard, standbys bool, changed func(*machine)) {
+func (f *fleet) reviewTeams(shards []*shard, standbys bool, changed func(*machine)) {
 	if !f.adopted {
 		f.adoptTeams(shards)
 		for _, m := range f.machines {
@@ -89,7 +89,7 @@ func (f *fleet) addTeam() *team {
 }
 
 // adoptTeams finds the teams of an earlier planner: machines are teammates if they are prompt together in most of their prompt shards.
-func (f *fleet) adoptTeams(shards []shard) {
+func (f *fleet) adoptTeams(shards []*shard) {
 	together := map[[2]*machine]int{}
 	for i := range shards {
 		trio := shards[i].trio()

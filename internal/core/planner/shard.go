@@ -65,6 +65,7 @@ type shard struct {
 	yields       cluster.ReplicaID
 	yieldsUntil  time.Duration
 
+	ripeness
 	needs
 	// step is as it was last decided, and ticket its place in the queue.
 	step   step
@@ -123,6 +124,7 @@ func (p *Planner) update(s *shard, change func()) {
 	p.assess(s)
 	p.book(s, +1)
 	s.shortSince = p.since(s.shortSince, s.known() && s.safe < cluster.ReplicationFactor)
+	s.hotSince = p.since(s.hotSince, s.load > max(p.splits.hotLoad, hotShardLoad))
 	s.bareSince = p.since(s.bareSince, s.known() && s.standby == 0)
 	p.stale.Set(s.index)
 }

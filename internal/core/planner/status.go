@@ -97,7 +97,7 @@ func (p *Planner) vouched(s *shard) bool {
 // AllServe reports whether every shard has a leader and a majority that answer. No other part of a split cell can say so too.
 func (p *Planner) AllServe() bool {
 	for i := range p.shards {
-		if s := &p.shards[i]; !p.vouched(s) || !s.quorate() {
+		if s := p.shards[i]; !p.vouched(s) || !s.quorate() {
 			return false
 		}
 	}
@@ -123,7 +123,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	waits, mayBeKept := map[string]int{}, false
 	p.fleet.survey()
 	for i := range p.shards {
-		f := p.examine(&p.shards[i])
+		f := p.examine(p.shards[i])
 		if f.state == healthy && (p.badlySpread(f.shard) || p.keepersOf(f.shard) != nil || f.shard.damagedVoters() != nil) {
 			f.state = degraded
 		}
@@ -150,7 +150,7 @@ func (p *Planner) Status() *wire.CellStatus {
 			worst = worst[:min(len(worst), maxTroubles)]
 		}
 	}
-	status.AnchorsLack = p.fleet.anchorsLack(unanchored)
+	status.AnchorsLack, status.Hotspots.TooHot = p.fleet.anchorsLack(unanchored), p.splits.tooHot()
 	for _, why := range slices.Sorted(maps.Keys(waits)) {
 		status.StandbyWaits = append(status.StandbyWaits, wire.Wait{Why: why, Shards: waits[why]})
 	}

@@ -67,6 +67,7 @@ func (o *operator) found() error {
 		cancel()
 	}()
 	options := admin.InitOptions{Shards: f.record.Shards, Cells: f.record.Cells, NoStandbys: f.opts.NoStandbys, Machines: max(len(f.nodes()), f.opts.Boxes.Founders)}
+	options.Growth = f.opts.Growth
 	if f.opts.Boxes.Several() {
 		options.Waiting = func(n int) { f.say("  %d of %d nodes are at the seed", n, options.Machines) }
 	}

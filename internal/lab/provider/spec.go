@@ -125,6 +125,8 @@ type Options struct {
 	Cells    uint16
 	// NoStandbys founds the cluster with its standbys turned off.
 	NoStandbys bool
+	// Growth is what the cluster is founded with.
+	Growth cluster.Growth
 	// With several Boxes, Machines are only this box's.
 	Boxes Boxes
 	// Scratch marks a cluster that is never resumed.

@@ -127,7 +127,7 @@ func TestInit(t *testing.T) {
 	defer cancel()
 	_, err := f.Init(short, InitOptions{Shards: 2, Machines: 6, Waiting: func(int) { cancel() }})
 	wantError(t, err, "5 of 6 machines")
-	_, err = f.Init(t.Context(), InitOptions{})
+	_, err = f.Init(t.Context(), InitOptions{Shards: 1, Cells: 2})
 	wantError(t, err, "shards")
 	first, err := f.Init(t.Context(), InitOptions{Shards: 2, Machines: 5})
 	again, errAgain := f.Init(t.Context(), InitOptions{Shards: 2, Machines: 5})

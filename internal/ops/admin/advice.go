@@ -8,12 +8,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-const (
-	// ShardsPerMachine is the advised number of shards for each spot machine.
-	ShardsPerMachine = 100
-	// FewShardsPerMachine is the number below which data and load cannot be spread evenly.
-	FewShardsPerMachine = 10
-)
+// FewShardsPerMachine is the number below which data and load cannot be spread evenly.
+const FewShardsPerMachine = 10
 
 // advise says what only an operator can do about a status.
 func (s *Status) advise(heard []cluster.CellID) (advice []string) {
@@ -51,9 +47,9 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 				"Add pools in two more zones, or check the --zone of each `spotkv node`.", Printable(zone)))
 		}
 	}
-	if replicas := s.Shards.Total*cluster.ReplicationFactor + s.StandbysWanted; replicas < spot {
+	if replicas := s.Shards.Total*cluster.ReplicationFactor + s.StandbysWanted; replicas < spot && s.Growth.SplitBytes == 0 {
 		advice = append(advice, fmt.Sprintf("There are %d replicas for %d spot machines, so %d or more hold nothing. For more shards, "+
-			"use `spotkv backup` and `spotkv restore` into a new cluster.", replicas, spot, spot-replicas))
+			"run `spotkv growth on`.", replicas, spot, spot-replicas))
 	}
 	return advice
 }

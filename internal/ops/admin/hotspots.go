@@ -20,6 +20,8 @@ type Hotspots struct {
 	HottestKeys   []Key      `json:"hottest_keys"`
 	// LargestKeys are among those written in the last hour.
 	LargestKeys []Key `json:"largest_keys"`
+	// TooHotTags each have most of a hot shard's load, so that no split would help.
+	TooHotTags []Key `json:"too_hot_tags"`
 }
 
 // HotShard is a shard, its leader's name, and its requests a second.
@@ -63,7 +65,7 @@ func (h *Hotspots) Masked() Hotspots {
 		}
 		return keys
 	}
-	return Hotspots{h.HottestShards, mask(h.HottestKeys), mask(h.LargestKeys)}
+	return Hotspots{h.HottestShards, mask(h.HottestKeys), mask(h.LargestKeys), mask(h.TooHotTags)}
 }
 
 // Tables returns the lists for a terminal.
@@ -81,10 +83,11 @@ func mergeHotspots(cells []*wire.CellStatus, machines []wire.MachineStatus) Hots
 	for _, cell := range cells {
 		if cell != nil {
 			h := &cell.Hotspots
-			all = wire.Hotspots{Shards: append(all.Shards, h.Shards...), Hottest: append(all.Hottest, h.Hottest...), Large: append(all.Large, h.Large...)}
+			all.Shards, all.Hottest = append(all.Shards, h.Shards...), append(all.Hottest, h.Hottest...)
+			all.Large, all.TooHot = append(all.Large, h.Large...), append(all.TooHot, h.TooHot...)
 		}
 	}
-	h := Hotspots{[]HotShard{}, []Key{}, []Key{}}
+	h := Hotspots{[]HotShard{}, []Key{}, []Key{}, []Key{}}
 	for _, s := range hotspots.Busiest(all.Shards) {
 		leader := s.Leader.String()
 		if i := slices.IndexFunc(machines, func(m wire.MachineStatus) bool { return m.ID == s.Leader }); i >= 0 {
@@ -97,6 +100,9 @@ func mergeHotspots(cells []*wire.CellStatus, machines []wire.MachineStatus) Hots
 	}
 	for _, k := range hotspots.Greatest(all.Large, hotspots.Listed) {
 		h.LargestKeys = append(h.LargestKeys, Key{Key: keyText(k.Key), DB: k.DB, Shard: k.Shard, Bytes: k.Figure})
+	}
+	for _, k := range hotspots.Greatest(all.TooHot, hotspots.Listed) {
+		h.TooHotTags = append(h.TooHotTags, Key{Key: keyText(k.Key), Shard: k.Shard, Load: k.Figure})
 	}
 	return h
 }
@@ -114,6 +120,12 @@ func (h *Hotspots) writeTables(out io.Writer) {
 	}
 	for _, k := range h.HottestKeys {
 		fmt.Fprintf(out, "%s\t%d\t%d\t%d\n", k.Key, k.DB, k.Shard, k.Load)
+	}
+	if len(h.TooHotTags) > 0 {
+		fmt.Fprintln(out, "\nTAGS TOO HOT TO SPLIT\tSHARD\tOPS/S")
+	}
+	for _, k := range h.TooHotTags {
+		fmt.Fprintf(out, "%s\t%d\t%d\n", k.Key, k.Shard, k.Load)
 	}
 	if len(h.LargestKeys) > 0 {
 		fmt.Fprintln(out, "\nLARGEST KEYS WRITTEN LATELY\tDB\tSHARD\tMB")

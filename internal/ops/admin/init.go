@@ -26,9 +26,10 @@ const (
 
 // InitOptions describes a new cluster.
 type InitOptions struct {
+	// Shards and Cells suit the number of founders if they are zero.
 	Shards uint32
-	// Cells is one if zero.
-	Cells uint16
+	Cells  uint16
+	Growth cluster.Growth
 	// Machines is how many must be waiting at a seed, itself included.
 	Machines int
 	// NoStandbys founds it with its standbys turned off.
@@ -42,7 +43,7 @@ type InitOptions struct {
 // Init founds a cluster of the machines that wait at one of the seeds. If any
 // seed is in a cluster with the same counts already, it changes nothing, but waits for a founding that is under way.
 func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, error) {
-	spec := cluster.Spec{ID: cluster.ID(rand.Uint64() | 1), Shards: options.Shards, Cells: max(options.Cells, 1)}
+	spec := options.specFor(cluster.ID(rand.Uint64()|1), options.Machines)
 	if err := spec.Validate(); err != nil {
 		return cluster.Spec{}, err
 	}
@@ -51,8 +52,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 	case err != nil:
 		return cluster.Spec{}, err
 	case d.Spec.ID == 0:
+		spec = options.specFor(spec.ID, len(machinesOf(d)))
 		// By its id, so that a repeat cannot reach another node and found a second cluster.
-		err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec, NoStandbys: options.NoStandbys})
+		err := c.command(ctx, 0, d.Self.Contact(), createTimeouts*c.timeout, &wire.Create{Spec: spec, NoStandbys: options.NoStandbys, Growth: options.Growth})
 		if err == nil {
 			return spec, nil
 		}
@@ -61,12 +63,12 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 		}
 		// Another command may have come first.
 		answers, _ := askAll[wire.Description](ctx, c, 0, []cluster.Contact{d.Self.Contact()}, c.timeout, &wire.Describe{})
-		if now := answers[d.Self.ID]; now != nil && now.Spec.Shards == spec.Shards && now.Spec.Cells == spec.Cells {
+		if now := answers[d.Self.ID]; now != nil && options.fits(now.Spec) {
 			return now.Spec, nil
 		}
 		return cluster.Spec{}, fmt.Errorf("create the cluster at %s: %w", Printable(d.Self.Addr), err)
-	case d.Spec.Shards != spec.Shards || d.Spec.Cells != spec.Cells:
-		return cluster.Spec{}, fmt.Errorf("%s is already in a cluster of %d shards in %d cells, and that cannot change", Printable(d.Self.Addr), d.Spec.Shards, d.Spec.Cells)
+	case !options.fits(d.Spec):
+		return cluster.Spec{}, fmt.Errorf("%s is already in a cluster, which was founded with %d shards in %d cells", Printable(d.Self.Addr), d.Spec.Shards, d.Spec.Cells)
 	case d.Founding:
 		return d.Spec, c.AwaitFounding(ctx)
 	}

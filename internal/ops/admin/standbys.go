@@ -113,6 +113,10 @@ func (c *Client) SetStandbys(ctx context.Context, on bool) error {
 	if err != nil {
 		return err
 	}
+	return c.tellPlanners(ctx, status, &wire.SetStandbys{On: on})
+}
+
+func (c *Client) tellPlanners(ctx context.Context, status *Status, order wire.Control) error {
 	if status.anyCellSilent() || slices.ContainsFunc(status.Cells, status.cutOff) {
 		return errors.New("some cell, or most of one, does not answer: see `spotkv status`")
 	}
@@ -121,7 +125,7 @@ func (c *Client) SetStandbys(ctx context.Context, on bool) error {
 		if at < 0 {
 			return fmt.Errorf("the planner of cell %d is not among its machines: try again", cell.Cell)
 		}
-		if err := c.tellPlanner(ctx, status, &status.Machines[at].Machine, &wire.SetStandbys{On: on}); err != nil {
+		if err := c.tellPlanner(ctx, status, &status.Machines[at].Machine, order); err != nil {
 			return fmt.Errorf("tell cell %d, after %d others were told: %w", cell.Cell, told, err)
 		}
 	}

@@ -15,7 +15,9 @@ import (
 
 // Status is the state of a whole cluster.
 type Status struct {
-	Spec cluster.Spec `json:"spec"`
+	// Spec has the counts that the cluster was founded with.
+	Spec   cluster.Spec   `json:"spec"`
+	Growth cluster.Growth `json:"growth"`
 	// Shards counts those of an unreachable cell as unavailable.
 	Shards wire.ShardCounts `json:"shards"`
 	StandbyOutlook
@@ -105,7 +107,7 @@ func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, hear
 	for i, cell := range cells {
 		var outlook StandbyOutlook
 		if cell != nil {
-			outlook = outlookOf(cell)
+			outlook, status.Growth = outlookOf(cell), cell.Growth
 		} else {
 			n := len(owners.ShardsIn(cluster.CellID(i)))
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}

@@ -18,7 +18,7 @@ func (s *Status) WriteText(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	n := s.Shards
 	fmt.Fprintf(out, "%d shards: %d healthy, %d degraded, %d parked, %d unavailable\n", n.Total, n.Healthy, n.Degraded, n.Parked, n.Unavailable)
-	fmt.Fprintf(out, "%s.\n%s.\n", s.StandbysText(), s.AnchorsText())
+	fmt.Fprintf(out, "%s.\n%s.\n%s.\n", s.StandbysText(), s.AnchorsText(), s.GrowthText())
 	fmt.Fprintf(out, "Copies in flight: %d.\n", s.Copies)
 	for _, advice := range s.Advice {
 		fmt.Fprintln(out, advice)

@@ -48,6 +48,8 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 			silent++
 		}
 	}
+	gauge("cluster_tags_too_hot", "Tags with most of a hot shard's load, which no split can spread. At most ten.")(float64(len(s.TooHotTags)))
+	gauge("cluster_cells", "Cells, with any that is still gathering machines.")(float64(len(s.Cells)))
 	gauge("cluster_cells_silent", "Cells whose planner did not answer.")(float64(silent))
 	slow := 0
 	for i := range s.Machines {

@@ -98,5 +98,6 @@ func (f *Front) Usage() Usage {
 
 // Report fills in the hottest keys, and those whose sizes have changed.
 func (f *Front) Report(report *wire.Report) {
-	report.HotKeys, report.Resized = f.sampler.Take(f.now), f.resized.Take()
+	report.HotKeys, report.HotTags = f.sampler.Take(f.now)
+	report.Resized = f.resized.Take()
 }

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A cluster is founded with firstShards, or shardsPerFounder for each machine if that is more.
+const firstShards, shardsPerFounder = 256, 16
+
+// specFor fills in the counts that the operator has left open.
+func (o *InitOptions) specFor(id cluster.ID, machines int) cluster.Spec {
+	spec := cluster.Spec{ID: id, Shards: o.Shards, Cells: o.Cells}
+	if spec.Shards == 0 {
+		spec.Shards = uint32(max(firstShards, shardsPerFounder*machines, int(o.Cells)))
+	}
+	if spec.Cells == 0 {
+		full := max(o.Growth.CellMachines, cluster.DefaultGrowth.CellMachines)
+		spec.Cells = uint16(min((max(machines, 1)+full-1)/full, int(spec.Shards)))
+	}
+	return spec
+}
+
+// fits reports whether a cluster was founded with whichever counts the operator has named.
+func (o *InitOptions) fits(spec cluster.Spec) bool {
+	return spec.ID != 0 && (o.Shards == 0 || o.Shards == spec.Shards) && (o.Cells == 0 || o.Cells == spec.Cells)
+}
+
+// SetGrowth says how the cluster grows from now on. It tells no cell unless all answer.
+func (c *Client) SetGrowth(ctx context.Context, growth cluster.Growth) error {
+	status, err := c.status(ctx, fully)
+	if err != nil {
+		return err
+	}
+	for i := range status.Machines {
+		if m := &status.Machines[i]; !m.Silent && m.Formats.Newest < cluster.Format6 {
+			return fmt.Errorf("%s runs an older release: first upgrade every node, gateway and Go client", Label(&m.Machine))
+		}
+	}
+	return c.tellPlanners(ctx, status, &wire.SetGrowth{Growth: growth})
+}
+
+// GrowthText says in a sentence how the cluster grows.
+func (s *Status) GrowthText() string {
+	if s.Growth == (cluster.Growth{}) {
+		return "Growth is off"
+	}
+	shards, cells := "No shard splits", "no cell is added"
+	if s.Growth.SplitBytes > 0 {
+		shards = fmt.Sprintf("Shards split by %g MB", float64(s.Growth.SplitBytes)/1e6)
+	}
+	if s.Growth.CellMachines > 0 {
+		cells = fmt.Sprintf("a cell is added once each has %d machines", s.Growth.CellMachines)
+	}
+	return shards + ", and " + cells
+}
