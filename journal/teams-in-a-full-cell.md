@@ -38,3 +38,8 @@ Its collapse at 90,000 had a second cause. A carried poll left its wait for the 
 
 At 37,500 and `780eecf4`, nodes sent 39,000 frames of polls and 55,000 of answers a second, against 19,000 for writes. With one frame a tick to each of two mates, 63 prompt nodes could not have sent that many.
 So many polls still go outside their trios, or many nodes do not tick. Count frames by link and by sender's tick before changing anything.
+
+## The next question
+
+Which links carry those frames, and why is a poll not carried? One box cannot say, since it has neither starved boxes beside sound ones nor a costly network.
+A build that counts both runs once at each rate.
