@@ -34,12 +34,24 @@ The simulation had shown that minutes earlier, and the run should have waited fo
 
 Its collapse at 90,000 had a second cause. A carried poll left its wait for the other two voters out of its time, so gateways' windows never shrank.
 
-## What to try next
+## Where the packets went
 
-At 37,500 and `780eecf4`, nodes sent 39,000 frames of polls and 55,000 of answers a second, against 19,000 for writes. With one frame a tick to each of two mates, 63 prompt nodes could not have sent that many.
-So many polls still go outside their trios, or many nodes do not tick. Count frames by link and by sender's tick before changing anything.
+One box has neither starved boxes beside sound ones nor a costly network, so a build that counts ran on 16, once at each rate. Stolen time was 10%.
 
-## The next question
+| In the calm, for an operation | 37,500 a second | 90,000 |
+|---|--:|--:|
+| Frames between gateways and nodes. The least is 2.2, with the report's probes | 2.75 | 4.46 |
+| Frames on nodes' busy links, which are those of teams | 1.32 | 0.68 |
+| Frames on their other links | 0.29 | 0.77 |
+| Packets in no frame | 1.48 | 1.59 |
+| Further TCP segments, which the report does not count | 1.6 | 1.5 |
+| Polls that were carried | 89% | 45% |
+| Not carried, since the carrier did not tick | 9% | 0 |
+| Not carried, since a zone had only slow or late voters | 0.3% | 55% |
+| Machines that called themselves slow, of 131 | 0 | 34 |
 
-Which links carry those frames, and why is a poll not carried? One box cannot say, since it has neither starved boxes beside sound ones nor a costly network.
-A build that counts both runs once at each rate.
+- **The guess was wrong** that polls went outside their trios. At 37,500 they kept to them, and a tick of 3 ms just gathers little.
+- **At 90,000 the cell made its own overload.** A quarter of the machines stood out as starved. Passing them over broke up the teams and doubled the frames, which starved the next.
+  Anchors stood in too. Each has a fifth of all shards, and their steps took up to 400 ms. One is the planner, so there was no status for 20 s.
+- **The comparison had been unfair.** With `--servers` the simulator left nodes on packets of 1,280 bytes, while `ce999f9` and the prototype, which have no such limit, filled the tunnels' 60,000. Now all do.
+- Routes and false verdicts were symptoms: together they were under 0.05 frames.

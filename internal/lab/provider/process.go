@@ -50,9 +50,6 @@ func (m *machine) command() *exec.Cmd {
 	args = append(args, "--dir", m.dataDir(), "--listen", m.addr(), "--name", m.spec.ID, "--pool", m.spec.Pool, "--zone", m.spec.Zone,
 		"--memory-mb", strconv.Itoa(cmp.Or(f.opts.MemoryMB, defaultMemoryMB)),
 		"--cloud", m.metadata.Cloud, "--metadata-url", "http://"+m.metadataHTTP.Addr)
-	if f.opts.Boxes.Several() && f.opts.Servers == "" { // the overlay pays for each packet, and carries the largest
-		args = append(args, "--mtu", "65535")
-	}
 	if m.spec.Family != "" {
 		args = append(args, "--family="+m.spec.Family)
 	}
@@ -70,6 +67,10 @@ func (m *machine) command() *exec.Cmd {
 	}
 	cmd := exec.Command(program, append([]string{"node"}, args...)...)
 	cmd.Env = append(cleanEnviron(), fmt.Sprint("GOMAXPROCS=", cmp.Or(f.opts.CPUs, defaultCPUs)))
+	if f.opts.Boxes.Several() {
+		// The overlay pays for each packet, and carries the largest. A release without this setting has no limit, and ignores the variable.
+		cmd.Env = append(cmd.Env, "SPOTKV_MTU=65535")
+	}
 	return cmd
 }
 

@@ -29,7 +29,8 @@ type Report struct {
 	// Setup lists the fleet, data and links, and how each was scaled.
 	Setup []Fact `json:"setup"`
 	// Cores is how many processors the nodes were kept to, or zero.
-	Cores int `json:"cores,omitempty"`
+	Cores  int    `json:"cores,omitempty"`
+	Stolen Stolen `json:"stolen,omitempty"`
 	// Notes are warnings for the reader.
 	Notes   []string `json:"notes,omitempty"`
 	Events  []Event  `json:"events"`

@@ -258,6 +258,7 @@ func (r *run) serve(ctx context.Context) error {
 		}
 	})
 	wg.Go(func() { r.countSent(running) })
+	wg.Go(func() { r.timeStolen(running) })
 	played := make(chan struct{})
 	wg.Go(func() {
 		defer close(played)
