@@ -16,6 +16,12 @@ type Depth uint8
 // Root returns the founding shard that a shard descends from.
 func (s Spec) Root(shard ShardID) ShardID { return shard % ShardID(s.Shards) }
 
+// RootAt returns the founding shard whose hashes included one.
+func (s Spec) RootAt(hash uint64) ShardID {
+	root, _ := bits.Mul64(hash, uint64(s.Shards))
+	return ShardID(root)
+}
+
 // turns has a bit for each split on the way from a shard's root, the first lowest. It is set for the upper half.
 func (s Spec) turns(shard ShardID) uint32 { return uint32(shard) / s.Shards }
 

@@ -69,6 +69,10 @@ type Evaluator interface {
 	// it has not finished with. It writes no row that a request could, but those that
 	// the garbage names.
 	RemoveGarbage(c *Call, all []Garbage, limit int) (left []Garbage)
+
+	// Divide takes the count of a shard's upper half one bounded step on, and writes the rows that each half will need
+	// of its own. It has looked at all once From is the end of Span. Only the last step writes any that a request could.
+	Divide(c *Call, d *Division, step DivisionStep)
 }
 
 // Search says where to look for garbage.

@@ -136,6 +136,21 @@ func (l *Layer) From(key []byte, visit func(Change) bool) {
 	}
 }
 
+// Within returns a new layer with the changes in a span, or nil if there are none.
+func (l *Layer) Within(span Span) (part *Layer) {
+	l.From(span.Lo, func(c Change) bool {
+		if !span.Contains(c.Key) {
+			return false
+		}
+		if part == nil {
+			part = NewLayer()
+		}
+		part.tree.Load(itemOf(c))
+		return true
+	})
+	return part
+}
+
 // Clone returns a cheap copy that another goroutine may read while this one is
 // changed. It counts as a write.
 func (l *Layer) Clone() *Layer {

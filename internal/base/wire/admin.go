@@ -120,6 +120,8 @@ type Rebuild struct {
 	NextID        cluster.ReplicaID
 	// Unseen is the first id that no survivor knows to have been given. An older command sends zero.
 	Unseen cluster.ReplicaID `cbor:",omitempty"`
+	// Depth is the greatest that the shard is known to have reached. A replica from before then is split first.
+	Depth cluster.Depth `cbor:",omitempty"`
 }
 
 // Done answers a command. Error is empty on success.

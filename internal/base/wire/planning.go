@@ -203,6 +203,8 @@ type Fetch struct {
 	Skipped cluster.IDRanges `cbor:",omitempty"`
 	// End is that of the log which is to be salvaged.
 	End LogEnd `cbor:",omitzero"`
+	// Depth is the shard's, as the sender has applied it.
+	Depth cluster.Depth `cbor:",omitempty"`
 	// Led makes a salvage a mere offer, since the shard has a leader that may yet move it.
 	Led bool `cbor:",omitempty"`
 }

@@ -35,7 +35,7 @@ const (
 	OfferReply
 	// Removed says that the receiver is no longer a member, for good. With Reject
 	// it is to keep its rows, since the shard is short of copies. Hint is the sender's own id, if its shard has ever been recovered.
-	// Only a leader names its Term. To a salvaged copy of a parked shard, Index is the leader's node.
+	// Only a leader names its Term. To a salvaged copy of a parked shard, Index is the leader's node. Commit is the shard's depth.
 	Removed
 	// Missing says that the node has no such replica. With Reject it wants none.
 	Missing

@@ -288,10 +288,12 @@ type Errand struct {
 
 // Delivery takes a shard's events to their exchange, or the receipt back.
 type Delivery struct {
-	// Sender leads the shard Parcel.From.
-	Sender cluster.Contact
-	Parcel eval.Parcel
-	Body   []byte
+	// Sender leads Shard. Exchange is the hash that the events are for.
+	Sender   cluster.Contact
+	Shard    cluster.ShardID
+	Exchange uint64
+	Parcel   eval.Parcel
+	Body     []byte
 	// Received, in a receipt, is the last entry whose events are saved.
 	Received uint64
 }

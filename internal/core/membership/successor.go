@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
@@ -11,6 +12,9 @@ import (
 func CheckSuccessor(old, next *cluster.Config) error {
 	if next.Version != old.Version+1 || next.NextID < old.NextID {
 		return fmt.Errorf("version %d does not follow %d", next.Version, old.Version)
+	}
+	if next.Depth != old.Depth && (next.Depth != old.Depth+1 || !slices.Equal(next.Members, old.Members)) {
+		return fmt.Errorf("version %d does more than split the shard", next.Version)
 	}
 	role := func(c *cluster.Config, id cluster.ReplicaID) cluster.Role {
 		if m := c.Member(id); m != nil {

@@ -107,7 +107,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		if !q.offers.putsOff(order, q.now.Mono) {
 			q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
 		}
-	case wanted || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
+	case wanted || replica.Obstructs(q.host, order) || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
 		q.refuse(leader, order)
 	}
 }

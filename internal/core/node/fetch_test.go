@@ -10,6 +10,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
@@ -43,6 +44,14 @@ func fetchingNode(t *testing.T, fetcher Fetcher) *Node {
 		t.Fatal(err)
 	}
 	return n
+}
+
+func (*seedWorld) Drop(cluster.ShardID, rows.Span, func()) {}
+
+// reshard gives such a node more shards, and no replica, since that has all the hashes.
+func reshard(n *Node, shards uint32) {
+	n.host.Drop(0, n.host.Replica(0).ID())
+	n.host.Spec.Shards = shards
 }
 
 func TestOnlyAYoungCopyLeavesASourceThatItsLeaderHasGivenUp(t *testing.T) {
@@ -139,7 +148,7 @@ func TestRoutineSnapshotsLeaveTheirZoneOnlyIfItFailsThem(t *testing.T) {
 	for _, answer := range []error{ErrBusy, errors.New("timeout")} {
 		sources := &slowSources{answers: map[cluster.NodeID]error{neighbour: answer}, asked: map[cluster.NodeID]int{}}
 		n := fetchingNode(t, sources)
-		n.host.Map = cluster.Spec{Shards: shards, Cells: 1}.Map()
+		reshard(n, shards)
 		n.roster.Merge([]cluster.Machine{{ID: neighbour, Version: 9, Zone: "b"}, {ID: far, Version: 9, Zone: "a"}})
 		for step := range seconds * 1000 {
 			n.fetches.onFetch(far, &wire.Fetch{Shard: cluster.ShardID(step % shards), Replica: 9,
@@ -164,7 +173,7 @@ func TestASourceThatWasBusyIsAskedAgainOnceItHasRoom(t *testing.T) {
 	const source = 2
 	sources := &slowSources{asked: map[cluster.NodeID]int{}}
 	n := fetchingNode(t, sources)
-	n.host.Map = cluster.Spec{Shards: 2, Cells: 1}.Map()
+	reshard(n, 2)
 	for shard := range cluster.ShardID(2) {
 		n.fetches.onFetch(source, &wire.Fetch{Shard: shard, Replica: 9, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{source}})
 	}

@@ -37,7 +37,7 @@ func (r *Replica) trackSummary(entries []*raftpb.Entry, cut bool) {
 func (g groupView) Attest(bucket wire.Bucket) (wire.Attestation, bool) {
 	r, c := g.r, &g.r.state.Config
 	self, s := c.Member(r.ID()), r.summary()
-	if r.voice.doubt != 0 || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
+	if r.voice.doubt != 0 || r.state.Hollow || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
 		s.Membership > r.Applied() || int(bucket) >= len(s.Written) || amongThreeDoomed(r) {
 		return wire.Attestation{}, false
 	}

@@ -69,7 +69,7 @@ func newTeam(tb testing.TB, shards, lazySets int) *team {
 		table := roster.New(m, out, random, t.now)
 		table.Merge(machines)
 		h := NewHost(Env{
-			Map: spec.Map(), Roster: table, Out: out, Disk: d, Spool: d, Evaluator: d, Boot: m.Boot,
+			Spec: spec, Roster: table, Out: out, Disk: d, Spool: d, Evaluator: d, Boot: m.Boot,
 			Rand: random, Log: slog.New(slog.DiscardHandler), Memory: budget.ForNode(1 << 30),
 		}, t.now)
 		h.Format = cluster.BuildFormats.Newest
@@ -86,7 +86,7 @@ func newTeam(tb testing.TB, shards, lazySets int) *team {
 	for i := range 8 * shards {
 		key := fmt.Sprint("key:", i)
 		t.writes = append(t.writes, wire.Request{
-			Write: true, Attempt: 1, Shard: t.members[0].Map.ShardOf(cluster.Hash([]byte(key))), Body: command.Body([]string{"SET", key, strings.Repeat("v", 1024)}),
+			Write: true, Attempt: 1, Shard: t.members[0].Spec.RootAt(cluster.Hash([]byte(key))), Body: command.Body([]string{"SET", key, strings.Repeat("v", 1024)}),
 		})
 	}
 	t.run(3*time.Second, 0)

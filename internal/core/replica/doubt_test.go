@@ -55,7 +55,7 @@ func startLoneNode(t *testing.T, boot cluster.BootID, log []disk.LogRecord, mark
 	table := roster.New(machines[0], out, random, time.Second)
 	table.Merge(machines)
 	n.Host = NewHost(Env{
-		Map: cluster.Spec{Shards: 1, Cells: 1}.Map(), Roster: table, Out: out, Disk: &n.logDisk, Marks: n, Boot: boot << 40,
+		Spec: cluster.Spec{Shards: manyShards + 1, Cells: 1}, Roster: table, Out: out, Disk: &n.logDisk, Marks: n, Boot: boot << 40,
 		Rand: random, Log: slog.New(slog.DiscardHandler), Memory: budget.ForNode(256 << 20),
 	}, time.Second)
 	state := firstState(1, cluster.NewConfig(machines))

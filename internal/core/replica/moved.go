@@ -15,7 +15,7 @@ import (
 
 // route returns where the shard is, as far as this replica knows.
 func (r *Replica) route() wire.Route {
-	return wire.Route{Shard: r.shard, Epoch: r.state.Config.Version, Term: r.Term(), Leader: r.liveLeader(), Voters: r.state.Config.VoterNodes()}
+	return wire.Route{Shard: r.shard, Epoch: r.state.Config.Version, Depth: r.state.Config.Depth, Term: r.Term(), Leader: r.liveLeader(), Voters: r.state.Config.VoterNodes()}
 }
 
 // noteMoved remembers, until the process ends, where a replica that is being dropped leaves its shard.

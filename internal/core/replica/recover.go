@@ -12,11 +12,15 @@ import (
 
 // Facts returns what an operator's recovery needs to know of the replica. AsOf is left in running time.
 func (r *Replica) Facts() wire.ReplicaFacts {
-	return wire.ReplicaFacts{
+	facts := wire.ReplicaFacts{
 		Shard: r.shard, Replica: r.ID(), Term: r.Term(), LastTerm: r.log.lastTerm(), LastIndex: r.log.last(), Config: r.state.Config, AsOf: r.state.Ledger.Time,
 		Doubtful: r.voice.doubt != 0, Damaged: r.voice.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
 		OldDisk: r.voice.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}
+	if r.state.Hollow {
+		facts.LastTerm, facts.LastIndex, facts.Unreadable = 0, 0, true
+	}
+	return facts
 }
 
 // laterConfigs returns the configurations in the log that are not applied yet.
@@ -31,6 +35,18 @@ func (r *Replica) laterConfigs() (configs []cluster.Config) {
 	return configs
 }
 
+// setApart makes salvaged copies of the children that a recovery cuts off. Their split may never have committed, or at another
+// place in the log, so they are of use only to a recovery of their own.
+func setApart(children ...*Replica) {
+	for _, child := range children {
+		h := child.host
+		child.state.Replica, child.state.Life = cluster.Salvaged, h.draw(true)
+		child.voice.beginDoubt(true)
+		child.voice.noteAdmissions()
+		h.checkpoints.unborn = append(h.checkpoints.unborn, child)
+	}
+}
+
 // ErrRebuilding means that a rebuild has begun and is not durable yet.
 var ErrRebuilding = errors.New("the shard is being rebuilt")
 
@@ -39,31 +55,35 @@ var ErrRebuilding = errors.New("the shard is being rebuilt")
 // ErrRebuilding until a repeat of the order finds the work done.
 func (h *Host) Rebuild(order *wire.Rebuild) error {
 	shard, id := order.Replica.Shard, order.NextID+cluster.RecoveryLeap
-	old := h.replicas[shard]
+	old, depth := h.replicas[shard], max(order.Depth, h.Spec.BornAt(shard))
 	switch {
-	case !h.Map.Has(shard):
+	case !h.Spec.Valid(shard, depth):
 		return errors.New("no such shard")
 	case old != nil && old.phase != running:
 		return ErrRebuilding
 	case h.rebuilt[shard] == id:
 		return nil
+	case old == nil && overlapping(h, shard, depth) != nil:
+		return errors.New("this node has the shard's rows in a replica from before its split: recover that shard first")
 	case (old == nil) != (order.Replica.Replica == 0),
-		old != nil && (old.ID() != order.Replica.Replica || old.log.last() != order.Replica.LastIndex || old.log.lastTerm() != order.Replica.LastTerm):
+		old != nil && (old.ID() != order.Replica.Replica || old.Facts().LastIndex != order.Replica.LastIndex || old.Facts().LastTerm != order.Replica.LastTerm):
 		return errors.New("the replica has changed since it was inspected")
 	}
 	self := cluster.Member{ID: id, Node: h.self().ID, Pool: h.self().Pool, Role: cluster.Voter}
-	s := firstState(id, cluster.Config{Version: order.Version + cluster.RecoveryLeap, Members: []cluster.Member{self}, NextID: id + 1})
+	s := firstState(id, cluster.Config{Version: order.Version + cluster.RecoveryLeap, Members: []cluster.Member{self}, NextID: id + 1, Depth: depth})
 	if order.Unseen != 0 {
 		s.Config.Skipped = append(slices.Clone(order.Replica.Config.Skipped), cluster.IDRange{From: order.Unseen, To: id})
 	}
 	if old != nil {
 		h.checkpoints.finishDraft() // while its rows still match its state
 		old.close()
-		for _, e := range old.log.after(old.Applied()) {
-			if !entry.IsConfig(e) {
-				old.applyNormal(e)
-			}
+		setApart(applyStopped(old, old.log.after(old.Applied()))...)
+		for old.state.Config.Depth < depth {
+			division := old.serving.DivideNow()
+			old.state.Config.Depth++
+			setApart(halve(old, old.log.end(), division))
 		}
+		s.Config.Depth = old.state.Config.Depth
 		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
 	}
 	s.Life, s.Hard = h.draw(false), disk.HardState{Term: order.Term + cluster.RecoveryLeap, Commit: s.Applied}

@@ -20,7 +20,6 @@ type follower5 struct {
 func newFollower5(t *testing.T) *follower5 {
 	t.Helper()
 	n := &follower5{loneNode: admittedLoneNode(t)}
-	n.Map = cluster.Spec{Shards: manyShards + 1, Cells: 1}.Map()
 	for shard := cluster.ShardID(1); shard <= manyShards; shard++ {
 		r := n.newReplica(shard, firstState(1, n.Replica(0).Config()))
 		n.put(r)

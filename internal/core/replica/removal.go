@@ -14,7 +14,7 @@ import (
 // removalNotice tells a former member that it has been removed, and whether to keep its rows.
 func (r *Replica) removalNotice(to cluster.ReplicaID, on cluster.NodeID) *wire.ShardMessage {
 	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able)) && !carried(r.leader) && outlastedByMember(r.leader, on)
-	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare}
+	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare, Commit: uint64(r.state.Config.Depth)}
 	if r.leader != nil {
 		notice.Term = r.Term()
 	}
@@ -42,7 +42,7 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 		r.sparing.keeper, r.sparing.told = cluster.NodeID(notice.Index), r.now()
 	}
 	if !notice.Reject {
-		r.phase = removed
+		r.phase, r.leftAt = removed, cluster.Depth(notice.Commit)
 	} else if r.setAside(); r.leader != nil {
 		r.raft.LearnTerm(r.Term() + 1)
 	}

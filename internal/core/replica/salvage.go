@@ -59,7 +59,7 @@ func (s *salvage) tick(r *Replica) {
 	if s.since, s.next = cmp.Or(s.since, h.now), h.now+move.OrderInterval; s.pending {
 		s.homeless = 0
 	}
-	if r.Unreadable() {
+	if r.Unreadable() || r.state.Hollow {
 		*s = salvage{next: s.next}
 		return
 	}
@@ -85,7 +85,7 @@ func (s *salvage) tick(r *Replica) {
 			}
 		}
 		h.Out.Control(to.Contact(), &wire.Fetch{
-			Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
+			Shard: r.shard, Depth: c.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
 			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
 		})
 	}

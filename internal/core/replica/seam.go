@@ -43,7 +43,7 @@ type office struct{ l *leader }
 
 func (o office) Propose(data []byte)  { o.l.noteProposal(o.l.r.raft.Propose(data), len(data)) }
 func (o office) Unapplied() int       { return o.l.unapplied }
-func (o office) HandingOver() bool    { return o.l.handover.pausing() }
+func (o office) HandingOver() bool    { return o.l.handover.pausing() || o.l.serving.Dividing() }
 func (o office) Parking() bool        { return o.l.parking != 0 }
 func (o office) Hurry()               { o.l.hurry() }
 func (o office) Saves() bool          { return o.l.config().Saves(o.l.members((*follower).able)) }

@@ -60,7 +60,7 @@ func (s *sparing) tick(r *Replica) activity {
 	}
 	h.Roster.Check(heirs[0].ID)
 	h.Out.Control(heirs[0].Contact(), &wire.Fetch{
-		Shard: r.shard, Replica: cluster.Salvaged, Leader: r.ID(), End: s.end, Bytes: r.state.Ledger.Bytes, Skipped: r.state.Config.Skipped,
+		Shard: r.shard, Depth: r.state.Config.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: s.end, Bytes: r.state.Ledger.Bytes, Skipped: r.state.Config.Skipped,
 		Urgency: wire.Urgency{Safe: spareUrgency}, Sources: []cluster.NodeID{h.self().ID},
 	})
 	return dozing

@@ -6,6 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/membership"
 	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
@@ -30,6 +31,9 @@ type State struct {
 	Config               cluster.Config
 	Admissions           membership.Admissions `cbor:",omitempty"`
 	Ledger               serve.Ledger
+	// Splits has the entries that split the shard. Hollow means that the replica has no rows: see hollow.go. Both need Format6.
+	Splits []wire.LogEnd `cbor:",omitempty"`
+	Hollow bool          `cbor:",omitempty"`
 	// Tail is the log after Applied, in a salvaged copy until its first checkpoint. It needs Format6.
 	Tail tail `cbor:",omitempty"`
 }

@@ -128,7 +128,7 @@ func (w *world) start(m *machine, image *diskImage, mark []byte) {
 	table.Merge(w.records())
 	table.Announce(func(*cluster.Machine) {})
 	m.process = &process{devices: d, host: NewHost(Env{
-		Map: storySpec.Map(), Roster: table, Out: out, Disk: d, Spool: d, Evaluator: d, Marks: d, Boot: m.Boot,
+		Spec: storySpec, Roster: table, Out: out, Disk: d, Spool: d, Evaluator: d, Marks: d, Boot: m.Boot,
 		Rand: random, Log: slog.New(slog.DiscardHandler), Memory: w.memory,
 	}, w.now)}
 	m.host.Format = cluster.BuildFormats.Newest

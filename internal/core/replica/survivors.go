@@ -133,7 +133,7 @@ func shortenCatchUps(l *leader) {
 		term, _ := log.term(half)
 		l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: half, LogTerm: term})
 		h.Out.Control(f.peer.Contact(), &wire.Fetch{
-			Shard: l.r.shard, Replica: f.id, Leader: l.r.ID(), MinIndex: half, Bytes: size, Skipped: l.config().Skipped,
+			Shard: l.r.shard, Depth: l.config().Depth, Replica: f.id, Leader: l.r.ID(), MinIndex: half, Bytes: size, Skipped: l.config().Skipped,
 			Urgency: wire.Urgency{Deadline: due}, Sources: []cluster.NodeID{h.self().ID},
 		})
 	}

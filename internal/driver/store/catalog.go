@@ -45,6 +45,8 @@ type version struct {
 	// hold beyond that is garbage.
 	rowBytes int64
 	tables   table.Stack
+	// clipped means that the tables may have rows outside span, from before a split. No reader may see those.
+	clipped bool
 	*life
 	refs *atomic.Int32
 }
@@ -176,7 +178,7 @@ func (s *Store) openCatalog() error {
 	files := map[fileID]*file{}
 	all := change{identity: whole.Identity, mark: whole.Mark, shards: map[cluster.ShardID]*version{}}
 	for shard, e := range whole.Shards {
-		v := &version{shard: shard, span: rows.Span{Lo: e.Lo, Hi: e.Hi}, state: e.State, rowBytes: e.RowBytes, life: new(life)}
+		v := &version{shard: shard, span: rows.Span{Lo: e.Lo, Hi: e.Hi}, state: e.State, rowBytes: e.RowBytes, clipped: e.Clipped, life: new(life)}
 		for _, ref := range e.Tables {
 			if files[ref.File] == nil {
 				if files[ref.File], err = s.openFile(ref.File); err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/driver/table"
 	"github.com/spotkv/spotkv/internal/driver/threads"
 )
@@ -137,7 +139,7 @@ func (s *Store) runMerges(batch []merge, worker *compactor, out *output) error {
 		var err error
 		merged[i], err = out.write(m.size(), func(w *table.Writer) error {
 			whole := m.whole()
-			writeErr, readErr := m.tables.All(func(key, value []byte) error {
+			writeErr, readErr := m.tables.Within([]rows.Span{m.of.span}, func(key, value []byte) error {
 				if value == nil && whole {
 					return nil
 				}
@@ -174,6 +176,7 @@ func (s *Store) runMerges(batch []merge, worker *compactor, out *output) error {
 				next.tables = slices.Concat(next.tables[:at], merged[i], next.tables[at+len(m.tables):])
 				if c.shards[next.shard] = &next; m.whole() {
 					next.skipped.Store(0)
+					next.clipped = !bytes.Equal(next.span.Hi, m.of.span.Hi) // it may have split meanwhile
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -148,9 +149,13 @@ func (s *Store) checkpoint(j *job) error {
 	}
 	err := s.commit(len(out.files) > 0, func(c *change) {
 		c.mark = &logMark{s.log.salt, j.logStart}
+		var old *version // a shard's children follow it
 		for _, v := range versions {
-			if old := s.catalog.shards[v.shard]; old != nil {
-				v.tables, v.life = append(v.tables, old.tables...), old.life
+			if own := s.catalog.shards[v.shard]; own != nil {
+				old = own
+			}
+			if old != nil && old.span.Contains(v.span.Lo) {
+				v.succeed(old)
 			}
 			c.shards[v.shard] = v
 		}
@@ -163,6 +168,19 @@ func (s *Store) checkpoint(j *job) error {
 	s.review()
 	s.catalog.mu.Unlock()
 	return s.log.discard(j.logStart)
+}
+
+// succeed puts a checkpoint's version on top of the last one of its shard, or of the shard that it was split from.
+func (v *version) succeed(old *version) {
+	v.clipped = old.clipped || v.shard != old.shard || !bytes.Equal(v.span.Hi, old.span.Hi)
+	if v.shard == old.shard {
+		v.tables, v.life = append(v.tables, old.tables...), old.life
+		return
+	}
+	for _, t := range old.tables {
+		v.tables = append(v.tables, new(*t)) // the same bytes, which each half merges by itself
+	}
+	v.damaged.Store(old.damaged.Load())
 }
 
 // sizeOf counts only as far as is needed to choose a file.

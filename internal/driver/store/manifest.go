@@ -49,6 +49,7 @@ type shardEdit struct {
 	State    []byte     `cbor:"3,keyasint"`
 	RowBytes int64      `cbor:"4,keyasint"`
 	Tables   []tableRef `cbor:"5,keyasint"`
+	Clipped  bool       `cbor:"6,keyasint,omitempty"`
 }
 
 type tableRef struct {
@@ -64,7 +65,7 @@ var editDecoder, _ = cbor.DecOptions{
 }.DecMode()
 
 func (v *version) edit(known table.Stack) *shardEdit {
-	e := &shardEdit{Lo: v.span.Lo, Hi: v.span.Hi, State: v.state, RowBytes: v.rowBytes}
+	e := &shardEdit{Lo: v.span.Lo, Hi: v.span.Hi, State: v.state, RowBytes: v.rowBytes, Clipped: v.clipped}
 	for _, t := range v.tables {
 		ref := tableRef{File: fileOf(t).id, Offset: t.Offset}
 		if !slices.Contains(known, t) {

@@ -81,7 +81,7 @@ func (m *merge) frees() (size int64) {
 }
 
 func (v *version) garbage() int64 {
-	if len(v.tables) < 2 {
+	if len(v.tables) < 2 && !v.clipped {
 		return 0 // no row hides another
 	}
 	return max(v.tables.RowBytes()-v.rowBytes, 0)
@@ -110,7 +110,9 @@ type surveyor struct {
 func (s surveyor) survey(versions []*version) (found survey) {
 	var rows, largest, garbage float64
 	for _, v := range versions {
-		rows, largest, garbage = rows+float64(v.rowBytes), max(largest, float64(v.rowBytes)), garbage+float64(v.garbage())
+		if rows, largest = rows+float64(v.rowBytes), max(largest, float64(v.rowBytes)); !v.clipped { // or most is its other half's rows
+			garbage += float64(v.garbage())
+		}
 	}
 	room, unused := float64(s.free)-largest, unusedBytes(versions)
 	found.rows, found.garbage = int64(rows), int64(garbage)+unused

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"io"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
@@ -18,13 +19,19 @@ type Outgoing struct {
 // the same moment. All rows together sum to rowBytes.
 func NewOutgoing(stored disk.Snapshot, state []byte, rowBytes int64, newer []*rows.Layer) Outgoing {
 	s := stored.(*Snapshot)
-	return Outgoing{s, table.Snapshot{State: state, RowBytes: rowBytes, Newer: newer, Tables: s.tables}}
+	o := Outgoing{s, table.Snapshot{State: state, RowBytes: rowBytes, Newer: newer, Tables: s.tables}}
+	if v := s.version; v != nil && (v.clipped || !bytes.Equal(v.span.Lo, s.span.Lo) || !bytes.Equal(v.span.Hi, s.span.Hi)) {
+		o.content.Only = []rows.Span{s.span}
+	}
+	return o
 }
 
 // Only has it leave out stored rows beyond some spans, unless there are none, so that damage there does not matter.
 // With partly it also leaves out, and names, what is damaged within them.
 func (o Outgoing) Only(spans []rows.Span, partly bool) Outgoing {
-	o.content.Only, o.content.Partly = spans, partly
+	if len(spans) > 0 {
+		o.content.Only, o.content.Partly = spans, partly
+	}
 	return o
 }
 

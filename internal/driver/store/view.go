@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"syscall"
 
 	"github.com/spotkv/spotkv/internal/base/disk"
@@ -15,8 +16,10 @@ import (
 // view is the version of each shard that the node's thread sees, in the order of their rows.
 type view struct{ versions []*version }
 
-func (w *view) find(lo []byte) (at int, found bool) {
-	return slices.BinarySearchFunc(w.versions, lo, func(v *version, lo []byte) int { return bytes.Compare(v.span.Lo, lo) })
+// find returns the version that has a row. Until a checkpoint has stored a split, that is the parent's for both halves.
+func (w *view) find(row []byte) (at int, found bool) {
+	at = sort.Search(len(w.versions), func(i int) bool { return bytes.Compare(row, w.versions[i].span.Hi) < 0 })
+	return at, at < len(w.versions) && w.versions[at].span.Contains(row)
 }
 
 func (w *view) show(next *change) {
@@ -37,7 +40,7 @@ func (w *view) show(next *change) {
 
 // Snapshot implements disk.Disk. It takes no lock and reads nothing.
 func (s *Store) Snapshot(span rows.Span) disk.Snapshot {
-	snapshot := &Snapshot{store: s}
+	snapshot := &Snapshot{store: s, span: span}
 	if at, found := s.view.find(span.Lo); found {
 		snapshot.version = s.view.versions[at]
 		snapshot.tables = snapshot.version.tables
@@ -49,6 +52,7 @@ func (s *Store) Snapshot(span rows.Span) disk.Snapshot {
 // Snapshot implements disk.Snapshot. A read that fails marks its replica as damaged.
 type Snapshot struct {
 	store *Store
+	span  rows.Span
 	// version is nil if the store does not have the shard.
 	version *version
 	tables  table.Stack
@@ -63,7 +67,7 @@ func (s *Snapshot) Clone() disk.Snapshot {
 	if s.version != nil {
 		s.version.retain()
 	}
-	return &Snapshot{store: s.store, version: s.version, tables: s.tables}
+	return &Snapshot{store: s.store, span: s.span, version: s.version, tables: s.tables}
 }
 
 // Limit implements disk.Snapshot. A large row has a block to itself.

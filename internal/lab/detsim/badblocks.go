@@ -38,7 +38,8 @@ func (w *world) spoilBlocks(m *machine) {
 	for _, m := range members[:min(len(members), pick(w, 1, 1, 3))] {
 		if _, stored := m.image.States[shard]; stored && m.image.badBlocks[shard] == nil && w.mayLose(m) {
 			w.note("fault: bad block", "%s, shard %s", m.name, shardName(shard))
-			m.image.badBlocks[shard] = &badBlock{w.owners.Span(shard), w.drawHole(m.image.rows, w.owners.Span(shard)), w.now}
+			span := w.storedSpan(m, shard)
+			m.image.badBlocks[shard] = &badBlock{span, w.drawHole(m.image.rows, span), w.now}
 		}
 	}
 }

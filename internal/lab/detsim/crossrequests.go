@@ -34,7 +34,7 @@ func (w *world) drawGroup() *group {
 			tag = w.rand.IntN(1000)
 		}
 		key := fmt.Sprintf("{x%d}%d-%d", tag, w.traffic.clock, i)
-		g.keys, g.shards = append(g.keys, key), append(g.shards, w.owners.ShardOf(cluster.Hash([]byte(key))))
+		g.keys, g.shards = append(g.keys, key), append(g.shards, w.shardOf(key))
 	}
 	w.traffic.clock++
 	return g

@@ -73,12 +73,12 @@ func (w *world) mustering(shard cluster.ShardID) (configs []cluster.Config) {
 // survivor returns a member's machine and replica, if these outlast some harm.
 func (w *world) survivor(shard cluster.ShardID, member *cluster.Member, h harm) (*machine, *sighting) {
 	m := w.homes[member.Node]
-	s := m.replicas[shard]
+	s := w.forebear(m, shard)
 	// Either twin may be the one that goes.
 	if s == nil || m.twinned() || m.id != member.Node || s.replica.ID() != member.ID || slices.Contains(h.lost, m) || s.replica.Facts().Damaged {
 		return nil, nil
 	}
-	if _, stored := m.image.States[shard]; !stored || m.image.badBlocks[shard] != nil {
+	if as, stored := w.storedAs(m, shard); !stored || m.image.badBlocks[as] != nil {
 		return nil, nil
 	}
 	return m, s

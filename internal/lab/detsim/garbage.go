@@ -143,7 +143,7 @@ func (s *stage) deleteLargeSet(db command.DB, members int, crash bool) {
 // storedBytes sums the rows of a machine's replica.
 func (w *world) storedBytes(m *machine, shard cluster.ShardID) (sum int64) {
 	if s := m.replicas[shard]; s != nil {
-		s.replica.Rows().Scan(w.owners.Span(shard), func(key, value []byte) bool {
+		s.replica.Rows().Scan(s.replica.Hashes().Span(), func(key, value []byte) bool {
 			sum += int64(len(key) + len(value))
 			return true
 		})

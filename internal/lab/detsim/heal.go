@@ -19,6 +19,7 @@ const (
 // heal ends the faults and requires the cluster to become whole.
 func (w *world) heal() {
 	w.note("faults stop", "")
+	w.splits.left = 0
 	w.stopFaults()
 	w.nemesis.installs = map[placement]int{}
 	w.setup.copyTime = min(w.setup.copyTime, time.Second)
@@ -113,7 +114,7 @@ func (w *world) trueProblem() problem {
 			case !votes(&member) && !member.Standby:
 				return problem{"a shard keeps a learner", detail}
 			case member.Standby && w.homes[member.Node].awaited(w.now):
-			case s == nil:
+			case s == nil || s.replica.Shard() != shard || s.replica.Hollow():
 				return problem{"a shard keeps a " + role + " that has no replica", fmt.Sprint(member.Node, " in ", detail)}
 			case s.doubtful:
 				return problem{"a shard keeps a doubtful " + role, fmt.Sprint(member.Node, " in ", detail)}
@@ -141,8 +142,8 @@ func (w *world) reportedProblem() problem {
 		}
 		total += status.Shards.Total
 	}
-	if total != w.setup.shards {
-		return problem{"the planners miscount the shards", fmt.Sprint(total, " of ", w.setup.shards)}
+	if total != len(w.shards()) {
+		return problem{"the planners miscount the shards", fmt.Sprint(total, " of ", len(w.shards()))}
 	}
 	return problem{}
 }

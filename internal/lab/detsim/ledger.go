@@ -129,6 +129,7 @@ func (w *world) checkRestart(m *machine) {
 // observe checks a node after a step.
 func (w *world) observe(m *machine) {
 	replicas := m.node.Replicas()
+	w.checkOwners(m, replicas)
 	for _, r := range replicas {
 		w.observeReplica(m, r)
 	}
@@ -168,13 +169,17 @@ func (w *world) observeReplica(m *machine, r *replica.Replica) {
 	if before.term != s.term || before.version != s.version || before.leads != s.leads || before.doubtful != s.doubtful {
 		w.traceReplica(m, r)
 	}
+	w.reachedIf(before.applied == 0 && r.Hollow(), hollowLeft)
+	w.reachedIf(before.applied == 0 && s.doubtful && m.image.States[r.Shard()] == nil, bornDoubtful)
+	w.noteDepth(r.Shard(), r.Config().Depth)
 	if s.leads && (!before.leads || before.term != s.term) {
 		w.checkElection(m, r, before.doubtful)
 	}
 	if s.version > w.ledger(r.Shard()).newest().Version {
 		w.checkConfig(m, r)
 	}
-	if s.applied != before.applied {
+	// What a recovery cuts off a shard may be from no log.
+	if cutOff := r.ID() == cluster.Salvaged && w.setup.profile == beyond && w.spec.BornAt(r.Shard()) > 0; s.applied != before.applied && !r.Hollow() && !cutOff {
 		w.checkAgreement(m, r, before.applied)
 	}
 }
@@ -291,10 +296,7 @@ func (w *world) checkAgreement(m *machine, r *replica.Replica, from uint64) {
 func (w *world) digestRows(m *machine, r *replica.Replica) uint64 {
 	m.drive.inspected = true
 	defer func() { m.drive.inspected = false }()
-	if w.owners.Len() == 0 { // the operator has yet to hear of the founding
-		w.owners = m.node.Spec().Map()
-	}
-	return digestOf(r.Rows(), w.owners.Span(r.Shard()))
+	return digestOf(r.Rows(), r.Hashes().Span())
 }
 
 func digestOf(from rows.Reader, span rows.Span) (sum uint64) {

@@ -54,6 +54,9 @@ func (w *world) strike() {
 	if p := w.setup.profile; w.spec.Cells > 1 && p != steady && p != waves && w.chance(0.6) {
 		w.replaceOnDemand()
 	}
+	if p := w.setup.profile; p != scripted && p != siege {
+		w.keepSplitting()
+	}
 	switch w.setup.profile {
 	case steady:
 		w.keptWave(1, 30*time.Second)
@@ -172,7 +175,7 @@ func (w *world) aimAt(what string, targets []*machine, within time.Duration) {
 // loseMajority destroys three or four voters of a shard at once, unannounced.
 func (w *world) loseMajority() {
 	w.nemesis.aim = 0
-	members := slices.Clone(w.ledger(cluster.ShardID(w.rand.IntN(w.setup.shards))).newest().Members)
+	members := slices.Clone(w.ledger(pick(w, w.shards()...)).newest().Members)
 	members = slices.DeleteFunc(members, func(m cluster.Member) bool { return !votes(&m) })
 	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, member := range members[:min(pick(w, 3, 3, 4), len(members)-1)] {

@@ -56,7 +56,7 @@ func (w *world) readDirectly(m *machine, shard cluster.ShardID) {
 			op := w.begin(o.name, o.id, k, k.read())
 			op.err = router.ErrUnknown
 			o.reads = append(o.reads, op)
-			o.sendFrame(m, &wire.Frame{Requests: []wire.Request{{Seq: uint64(len(o.reads)), Shard: shard, Body: op.body(k.name)}}})
+			o.sendFrame(m, &wire.Frame{Requests: []wire.Request{{Seq: uint64(len(o.reads)), Shard: shard, Depth: w.splits.depths[shard], Body: op.body(k.name)}}})
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (w *world) outlook() *outlook {
 	for _, shard := range w.shards() {
 		var c cargo
 		for _, m := range w.holders(shard) {
-			c.bytes, c.holders = max(c.bytes, m.image.rows.bytes(w.owners.Span(shard))), append(c.holders, sites[m])
+			c.bytes, c.holders = max(c.bytes, m.image.rows.bytes(w.span(shard))), append(c.holders, sites[m])
 		}
 		if len(c.holders) > 0 {
 			o.shards = append(o.shards, c)

@@ -25,6 +25,7 @@ type stage struct {
 func (w *world) tellStories() {
 	// A recovery that may lose writes stops the traffic, and with it the stories.
 	for told := 0; told < 3 && !w.traffic.stopped; told++ {
+		w.splitAtRest()
 		w.tell(pick(w, allStories()...))
 	}
 	if !w.traffic.stopped && w.chance(overloadChance) {

@@ -80,6 +80,9 @@ func resetAlarm(x *request, g *eval.Garbage) {
 	if alarm := parseHead(g.Alarm); x.read(&alarm) == nil && alarm.size > 0 {
 		x.removeHead(&alarm)
 	}
+	if !x.Span.Contains(g.Row) {
+		return // it went with a split
+	}
 	key, due := parseHead(g.Row), x.Now
 	if !x.lockedOut(g.Row) && x.read(&key) == nil {
 		due = key.stored.alarmDue()

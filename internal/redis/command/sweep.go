@@ -169,7 +169,7 @@ func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 		x.NextExpiry = cluster.Earliest(x.NextExpiry, x.Now)
 		return true
 	}
-	if x.read(&h) != nil || h.size == 0 {
+	if !x.Span.Contains(g.Row) || x.read(&h) != nil || h.size == 0 {
 		return true
 	}
 	switch {
@@ -189,6 +189,9 @@ func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 		span := ownerID(h.name).span(hash, 0, parts)
 		if g.Rest != nil {
 			span.Lo = g.Rest
+		}
+		if !x.Span.Contains(span.Lo) {
+			break // they went with a split
 		}
 		if g.Rest = x.deleteRows(span, s.room()); g.Rest != nil {
 			return false

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -178,19 +177,3 @@ func ReadAdmissions(data []byte, visit func(id cluster.ReplicaID, nonce uint64))
 
 // IsConfig reports whether an entry holds a configuration.
 func IsConfig(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }
-
-// ConfigChange wraps the whole next configuration for Raft. The steps that Raft takes
-// are derived from it when it is applied.
-func ConfigChange(next *cluster.Config) *raftpb.ConfChangeV2 {
-	return &raftpb.ConfChangeV2{Context: codec.Marshal(next)}
-}
-
-// ReadConfig decodes a configuration's entry.
-func ReadConfig(e *raftpb.Entry) (next cluster.Config, err error) {
-	var change raftpb.ConfChangeV2
-	if err := proto.Unmarshal(e.Data, &change); err != nil {
-		return next, err
-	}
-	err = codec.Unmarshal(change.Context, &next)
-	return next, err
-}

@@ -89,7 +89,7 @@ func TestConfigurationsAreRead(t *testing.T) {
 	want := cluster.Config{Version: 4, NextID: 3, Sealed: true, Members: []cluster.Member{
 		{ID: 1, Node: 11, Pool: "a", Role: cluster.Outgoing, Retired: true}, {ID: 2, Node: 12, Pool: "b", Role: cluster.Voter, Replaces: 1, TieBreaker: true},
 	}}
-	written, err := proto.Marshal(ConfigChange(&want))
+	written, err := proto.Marshal(ConfigChange(&want, nil))
 	if err != nil {
 		t.Fatal(err)
 	}

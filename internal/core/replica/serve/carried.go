@@ -43,7 +43,7 @@ type bundles struct {
 func (f *Front) carry(q *request) {
 	whole := true
 	for i, to := range q.Poll.Also {
-		next := wire.Request{Seq: q.Seq, Shard: q.Shard, Trail: wire.Trail{q.from}, Poll: wire.Poll{Want: wire.WantAttestation, Bucket: q.Poll.Bucket}}
+		next := wire.Request{Seq: q.Seq, Shard: q.Shard, Depth: q.Depth, Trail: wire.Trail{q.from}, Poll: wire.Poll{Want: wire.WantAttestation, Bucket: q.Poll.Bucket}}
 		if i == 0 && q.Poll.AlsoLeads {
 			next.Poll.Want, next.Poll.Server = wire.WantValueIfStale, uint16(f.Roster.Self().ID)
 			next.Poll.Committed, next.Body = q.Poll.Committed, q.Body

@@ -16,7 +16,7 @@ import (
 
 // Env is what a node lends its Front.
 type Env struct {
-	Map       cluster.Map
+	Spec      cluster.Spec
 	Roster    *roster.Roster
 	Out       *wire.Outbox
 	Disk      disk.Disk
@@ -49,8 +49,8 @@ type Front struct {
 	watched int
 	// errands are those that its leaders have sent and the node has yet to take.
 	errands []wire.Errand
-	// exchanges has the leaders that last took their events.
-	exchanges map[cluster.ShardID]cluster.Contact
+	// exchanges has, by their hashes, where their events were last taken.
+	exchanges map[uint64]exchange
 	nextSweep time.Duration
 	// sweepTurns has the earliest time for the next step at each pace.
 	sweepTurns [paces]time.Duration

@@ -152,10 +152,7 @@ func (f *Front) startJob(j *job) {
 	if call.Lane == eval.Light {
 		stored.Limit(eval.LightBytes, stored.giveUp)
 	}
-	view := s.AppliedOver(stored)
-	for _, layer := range slices.Backward(over) {
-		view = &rows.Overlay{Top: layer, Base: view}
-	}
+	view := stack(over, s.AppliedOver(stored))
 	var err error
 	lane := &f.lanes[j.lane]
 	j.started, lane.running = f.now, append(lane.running, j)
@@ -185,6 +182,14 @@ func (f *Front) startJob(j *job) {
 		}
 		j.finish(call)
 	})
+}
+
+// stack puts layers, the newest first, on top of other rows.
+func stack(layers []*rows.Layer, view rows.Reader) rows.Reader {
+	for _, layer := range slices.Backward(layers) {
+		view = &rows.Overlay{Top: layer, Base: view}
+	}
+	return view
 }
 
 // ReadWait returns how long the oldest light job has run. Those take long only if the disk does.

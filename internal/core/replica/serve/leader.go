@@ -7,8 +7,8 @@ type Leader struct {
 	front  *Front
 	shard  *Shard
 	office Office
-	// last is the index of the latest entry in the log.
-	term, last uint64
+	// first is the entry that began its term or split its shard, and last the latest in the log.
+	term, first, last uint64
 
 	writes
 	// reads wait for their rounds.
@@ -19,6 +19,7 @@ type Leader struct {
 	watches  watches
 
 	forwarding forwarding
+	dividing   dividing
 
 	// answered is the last entry with a write that it has acknowledged.
 	answered uint64
@@ -27,7 +28,7 @@ type Leader struct {
 
 // Lead begins a term whose first entry has an index. Requests are held until that is applied.
 func (s *Shard) Lead(office Office, term, first uint64) *Leader {
-	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, last: first, writes: writes{lastWrite: first}}
+	s.leader = &Leader{front: s.front, shard: s, office: office, term: term, first: first, last: first, writes: writes{lastWrite: first}}
 	s.leader.room, s.leader.sweep.leader = &s.front.room, s.leader
 	s.leader.watches.leader, s.leader.forwarding.leader = s.leader, s.leader
 	return s.leader
@@ -37,6 +38,7 @@ func (s *Shard) Lead(office Office, term, first uint64) *Leader {
 func (l *Leader) Resign() {
 	l.shard.leader = nil
 	l.jobs.cancel()
+	l.dividing.release()
 	l.watches.resign()
 	l.shard.holdAll(&l.locked.waiting)
 	l.shard.giveUpAll(&l.waiters)
@@ -67,6 +69,7 @@ func (l *Leader) Flush() {
 	if l.batchDue() {
 		l.ProposeBatch()
 	}
+	l.dividing.advance()
 	l.watches.review()
 }
 
@@ -75,6 +78,7 @@ func (l *Leader) FlushDue() bool { return l.batchDue() || l.locked.due || len(l.
 
 // Tick handles timeouts, and those that can wait only in a lazy tick.
 func (l *Leader) Tick(lazy bool) {
+	l.dividing.advance()
 	l.shard.expire(&l.reads)
 	l.shard.expire(&l.waiters)
 	if some := l.shard.expire(&l.locked.waiting); l.locked.turns.Expire(l.front.now) || some {
@@ -94,7 +98,7 @@ func (l *Leader) Tick(lazy bool) {
 
 // Wants reports whether it needs every tick, and whether it needs the lazy ones.
 func (l *Leader) Wants() (alert, lazy bool) {
-	return len(l.reads) > 0 || len(l.locked.waiting) > 0, len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending() || l.locked.turns.Len()+l.hinted > 0
+	return len(l.reads) > 0 || len(l.locked.waiting) > 0 || l.dividing.waiting(), len(l.waiters) > 0 || len(l.settling.timers) > 0 || len(l.watches.promising) > 0 || l.forwarding.pending() || l.locked.turns.Len()+l.hinted > 0
 }
 
 // Unpace lets held writes go on, if the allowance for them has risen.

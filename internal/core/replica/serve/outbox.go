@@ -32,13 +32,32 @@ type Outbox struct {
 	eval.Notifying
 	Unsent []eval.EntryEvents
 	Bytes  int
+	// Inherited, unless zero, is the entry up to which the events are those of the shard's parent. Both halves
+	// send those under the parent's name, so that no later event of a key can pass them.
+	Inherited uint64 `cbor:",omitempty"`
+}
+
+// exchange is the shard that has one, and its leader if that is known.
+type exchange struct {
+	shard  cluster.ShardID
+	leader cluster.Contact
+}
+
+// Owes reports whether it has events of the shard's parent left. The shard must not split until they are sent.
+func (o *Outbox) Owes() bool { return o != nil && len(o.after(o.Inherited)) < len(o.Unsent) }
+
+func (o *Outbox) forChild(index uint64) *Outbox {
+	if o = o.clone(); o != nil {
+		o.Inherited = index
+	}
+	return o
 }
 
 func (o *Outbox) clone() *Outbox {
 	if o == nil {
 		return nil
 	}
-	return &Outbox{o.Notifying, slices.Clone(o.Unsent), o.Bytes}
+	return &Outbox{o.Notifying, slices.Clone(o.Unsent), o.Bytes, o.Inherited}
 }
 
 func (o *Outbox) kinds() uint16 {
@@ -129,18 +148,25 @@ func (w *forwarding) send() {
 	if len(unsent) == 0 || f.now < w.resendAt {
 		return
 	}
-	for size := 0; n < len(unsent) && unsent[n].Index <= l.saved && size < parcelBytes; n++ {
+	from, upTo := l.shard.id, l.saved
+	if unsent[0].Index <= outbox.Inherited {
+		from, upTo = f.Spec.Parent(from), min(upTo, outbox.Inherited)
+	}
+	for size := 0; n < len(unsent) && unsent[n].Index <= upTo && size < parcelBytes; n++ {
 		size += entryEventsBytes + len(unsent[n].Events)
 	}
 	if n == 0 {
 		return
 	}
-	to := f.Map.ShardOf(outbox.To)
 	if w.resendAt != 0 {
-		delete(f.exchanges, to)
+		delete(f.exchanges, outbox.To)
 	}
-	f.errands = append(f.errands, wire.Errand{To: to, Via: f.exchanges[to], Delivery: &wire.Delivery{
-		Sender: f.Roster.Self().Contact(), Body: outbox.Body, Parcel: eval.Parcel{From: l.shard.id, Entries: slices.Clone(unsent[:n])},
+	to, known := f.exchanges[outbox.To]
+	if !known {
+		to.shard = f.Spec.RootAt(outbox.To)
+	}
+	f.errands = append(f.errands, wire.Errand{To: to.shard, Via: to.leader, Delivery: &wire.Delivery{
+		Sender: f.Roster.Self().Contact(), Shard: l.shard.id, Exchange: outbox.To, Body: outbox.Body, Parcel: eval.Parcel{From: from, Entries: slices.Clone(unsent[:n])},
 	}})
 	w.pause = min(max(w.pause*3/2, LazyInterval), mostErrandPause)
 	w.resendAt = f.now + w.pause
@@ -164,6 +190,12 @@ func (l *Leader) TidyOutbox() {
 func (w *forwarding) take(d *wire.Delivery) {
 	l, f := w.leader, w.leader.front
 	switch {
+	case d.Received == 0 && !l.shard.hashes.Has(d.Exchange):
+		for child := range f.Spec.Children(l.shard.id, 0, l.shard.depth()) {
+			if f.Spec.Hashes(child, f.Spec.BornAt(child)).Has(d.Exchange) {
+				f.errands = append(f.errands, wire.Errand{To: child, Delivery: d})
+			}
+		}
 	case d.Received == 0 && f.Memory.Waiting.Admits(f.room.waiting, parcelBytes):
 		const window = 256 << 16 // of stamps, after which the reply is forgotten
 		l.prepareWrite(f.inlineCall())
@@ -174,9 +206,9 @@ func (w *forwarding) take(d *wire.Delivery) {
 		})
 	case d.Received > w.received:
 		if f.exchanges == nil {
-			f.exchanges = map[cluster.ShardID]cluster.Contact{}
+			f.exchanges = map[uint64]exchange{}
 		}
-		f.exchanges[d.Parcel.From], w.received, w.resendAt, w.pause = d.Sender, d.Received, 0, 0
+		f.exchanges[d.Exchange], w.received, w.resendAt, w.pause = exchange{d.Shard, d.Sender}, d.Received, 0, 0
 		w.send()
 	}
 }
@@ -184,8 +216,8 @@ func (w *forwarding) take(d *wire.Delivery) {
 // answerParcel sends the receipt for one that is saved. A refusal is dropped.
 func (f *Front) answerParcel(q *request, reply *wire.Reply) {
 	if d := q.delivery; reply.Status == wire.OK && len(d.Parcel.Entries) > 0 {
-		f.errands = append(f.errands, wire.Errand{To: d.Parcel.From, Via: d.Sender, Delivery: &wire.Delivery{
-			Sender: f.Roster.Self().Contact(), Parcel: eval.Parcel{From: q.Shard}, Received: d.Parcel.Entries[len(d.Parcel.Entries)-1].Index,
+		f.errands = append(f.errands, wire.Errand{To: d.Shard, Via: d.Sender, Delivery: &wire.Delivery{
+			Sender: f.Roster.Self().Contact(), Shard: q.Shard, Exchange: d.Exchange, Received: d.Parcel.Entries[len(d.Parcel.Entries)-1].Index,
 		}})
 	}
 }

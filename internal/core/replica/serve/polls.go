@@ -71,7 +71,11 @@ func (t *pollTask) look(call *eval.Call) bool {
 	if t.Poll.Want == wire.WantValueIfStale && s.leader == nil {
 		t.reply.Leader = s.group.LiveLeader()
 	}
-	if !ok {
+	if ok && t.Depth < s.depth() { // what a voter that attests has applied is saved
+		s.refuse(&t.request, wire.Split)
+		return false
+	}
+	if !ok || t.Depth > s.depth() {
 		if t.reply.Status = wire.Declined; s.leader != nil {
 			t.reply.Status = wire.LeaderOnly
 		}

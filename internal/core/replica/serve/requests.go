@@ -109,6 +109,8 @@ func (s *Shard) dispatch(q *request) {
 		s.refuse(q, wire.Harmful)
 	case q.Write:
 		l.write(q)
+	case !s.fits(q):
+		l.refuseDepth(q)
 	case q.step != nil:
 		l.enqueue(q)
 	case q.Watch != 0:
@@ -121,6 +123,9 @@ func (s *Shard) dispatch(q *request) {
 // refuse answers with a status and no body.
 func (s *Shard) refuse(q *request, status wire.Status) {
 	reply := wire.Reply{Status: status, Term: s.group.Term()}
+	if status == wire.Split {
+		reply.Depth = s.depth()
+	}
 	if leader := s.group.LiveLeader(); leader != s.front.Roster.Self().ID {
 		reply.Leader = leader
 	}

@@ -34,6 +34,9 @@ func (l *Leader) answer(q *request, reply []byte, index uint64) {
 
 // Saved takes how far the applied log is durable on a majority in three pools, and sends the replies that waited for it.
 func (l *Leader) Saved(index uint64) {
+	if was := l.saved; was < l.first && index >= l.first && l.shard.depth() > 0 {
+		defer l.shard.RetryHeld() // see refuseDepth
+	}
 	for l.saved = index; len(l.waiters) > 0 && l.waiters[0].until <= index; {
 		if q := l.front.room.take(&l.waiters, 0); q.again {
 			l.evaluateRead(&q, l.shard.ledger.Time)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
 )
 
 const (
@@ -82,7 +83,11 @@ type Office interface {
 	// ServerMayLack reports whether the voter that was asked for a poll's value may not have applied an entry.
 	ServerMayLack(p wire.Poll, index uint64) bool
 
-	// Nothing may be proposed while it is HandingOver, and no write while it is Parking.
+	// MaySplit reports whether the members are well enough for that. ProposeSplit must follow a yes at once.
+	MaySplit() bool
+	ProposeSplit(*entry.Division)
+
+	// Nothing may be proposed while it is HandingOver its office or half of its hashes, and no write while it is Parking.
 	HandingOver() bool
 	Parking() bool
 	// Paced reports whether so many more bytes must wait for a member that is catching up.

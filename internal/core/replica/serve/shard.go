@@ -13,7 +13,9 @@ type Shard struct {
 	front *Front
 	group Group
 	id    cluster.ShardID
-	span  rows.Span
+	// span has the rows of hashes.
+	hashes cluster.HashRange
+	span   rows.Span
 
 	ledger *Ledger
 	// The applied rows are recent over frozen over the disk. Frozen is being checkpointed.
@@ -30,8 +32,8 @@ type Shard struct {
 }
 
 // NewShard returns a shard whose rows are all on disk. Only it may change the ledger.
-func (f *Front) NewShard(id cluster.ShardID, span rows.Span, group Group, ledger *Ledger) *Shard {
-	s := &Shard{front: f, group: group, id: id, span: span, ledger: ledger}
+func (f *Front) NewShard(id cluster.ShardID, hashes cluster.HashRange, group Group, ledger *Ledger) *Shard {
+	s := &Shard{front: f, group: group, id: id, hashes: hashes, span: hashes.Span(), ledger: ledger}
 	s.cache.front, s.frozen.Base, s.recent.Base = f, &s.cache, &s.frozen
 	return s
 }

@@ -35,7 +35,7 @@ func (l *Leader) admitsStep(q *request) bool {
 		l.makeWay(q)
 	}
 	switch ruling := l.rule(q); {
-	case q.step.Kind.Locks() && l.closing():
+	case q.step.Kind.Locks() && l.closing(), l.dividing.bars(q.step):
 		l.shard.hold(q)
 	case ruling.Log != nil && l.locked.turns.Holds(q.step):
 		l.queueOrYield(q, nil, true)

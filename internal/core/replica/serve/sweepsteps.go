@@ -50,8 +50,7 @@ func (s *sweep) resumeStep() {
 
 // randomRow returns a place in the shard.
 func (s *Shard) randomRow() []byte {
-	f := s.front
-	own := f.Map.Range(s.id)
+	f, own := s.front, s.hashes
 	return cluster.AppendRowPrefix(nil, own.First+f.Rand.Uint64N(max(own.Last-own.First, 1)))
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/invariant"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/dedup"
@@ -115,6 +116,8 @@ func (l *Leader) admitsWrite(q *request) bool {
 		} else {
 			l.shard.refuse(q, wire.Wanted)
 		}
+	case !l.shard.fits(q):
+		l.refuseDepth(q)
 	case l.office.HandingOver() || l.office.Parking():
 		l.shard.hold(q)
 	case l.shard.group.Config().Parked() && !despiteSeal:
@@ -290,6 +293,7 @@ func (l *Leader) ProposeBatch() {
 	if len(l.batch) == 0 {
 		return
 	}
+	invariant.Check(l.dividing.stage != proposed, "nothing follows a split until it is applied")
 	if l.batchBytes > FullEntryBytes { // so that a large entry is not copied again and again as it grows
 		l.batch = slices.Grow(l.batch, l.batchBytes+l.batchRows.Len()*entry.RowOverhead)
 	}

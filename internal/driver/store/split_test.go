@@ -1,0 +1,131 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
+)
+
+var oneRoot = cluster.Spec{Shards: 1, Cells: 1}
+
+// family is the shards that one root has become, and the rows that they should hold.
+type family struct {
+	*opened
+	depths map[cluster.ShardID]cluster.Depth
+	want   map[string]string
+}
+
+func (f *family) span(shard cluster.ShardID) rows.Span {
+	return oneRoot.Hashes(shard, f.depths[shard]).Span()
+}
+
+func (f *family) split(shard cluster.ShardID) {
+	f.depths[oneRoot.Child(shard, f.depths[shard])] = f.depths[shard] + 1
+	f.depths[shard]++
+}
+
+func (f *family) wanted(shard cluster.ShardID) (own map[string]string, size int64) {
+	own, span := map[string]string{}, f.span(shard)
+	for key, value := range f.want {
+		if span.Contains([]byte(key)) {
+			own[key], size = value, size+int64(len(key)+len(value))
+		}
+	}
+	return own, size
+}
+
+// checkpoint stores some random writes and deletions.
+func (f *family) checkpoint(random *rand.Rand, writes int) {
+	changes := rows.NewLayer()
+	for range writes {
+		c := rows.Change{Key: cluster.AppendRowPrefix(nil, random.Uint64N(512)<<55)}
+		if delete(f.want, string(c.Key)); random.IntN(3) > 0 {
+			c.Value = fmt.Appendf(nil, "%900d", random.Int())
+			f.want[string(c.Key)] = string(c.Value)
+		}
+		changes.Set(c)
+	}
+	var shards []disk.ShardChanges
+	for shard := range f.depths {
+		_, size := f.wanted(shard)
+		shards = append(shards, disk.ShardChanges{Shard: shard, Span: f.span(shard), RowBytes: size, Rows: changes.Within(f.span(shard))})
+	}
+	slices.SortFunc(shards, func(a, b disk.ShardChanges) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) })
+	f.do(func(done func()) { f.Checkpoint(nil, shards, done) })
+}
+
+// check reads each shard, and a copy of it, which must have no other row.
+func (f *family) check() {
+	f.t.Helper()
+	for shard := range f.depths {
+		read, copied := map[string]string{}, map[string]string{}
+		into := func(found map[string]string) func(key, value []byte) bool {
+			return func(key, value []byte) bool { found[string(key)] = string(value); return true }
+		}
+		var stream bytes.Buffer
+		out, staged := NewOutgoing(f.Snapshot(f.span(shard)), nil, 0, nil).Only(nil, false), f.Stage()
+		out.Scan(f.span(shard), into(read))
+		must(f.t, errors.Join(out.Send(&stream, table.Newest), out.Close()))
+		must2(staged.Receive(&stream))
+		must(f.t, staged.content.Tables.Scan(cluster.AllHashes.Span(), into(copied)))
+		staged.Discard()
+		if want, _ := f.wanted(shard); !maps.Equal(read, want) || !maps.Equal(copied, want) {
+			f.t.Fatalf("shard %d reads %d rows and copies %d, which are not its %d", shard, len(read), len(copied), len(want))
+		}
+	}
+}
+
+func newFamily(t *testing.T, fs vfs.FS) *family {
+	f := &family{open(t, fs), map[cluster.ShardID]cluster.Depth{0: 0}, map[string]string{}}
+	t.Cleanup(func() { f.close() })
+	return f
+}
+
+func TestHalvesKeepTheirOwnRowsThroughMergesAndRestarts(t *testing.T) {
+	fs, random := roomy{vfs.NewMem()}, rand.New(rand.NewPCG(1, 1))
+	f := newFamily(t, fs)
+	for round := range 40 {
+		for range random.IntN(5) / 2 {
+			f.split(slices.MinFunc(slices.Sorted(maps.Keys(f.depths)), func(a, b cluster.ShardID) int { return cmp.Compare(f.depths[a], f.depths[b]) }))
+			f.check()
+		}
+		f.checkpoint(random, 300)
+		if round%7 == 0 {
+			f.close()
+			f.opened = open(t, fs)
+		}
+		f.check()
+	}
+}
+
+func TestASplitSharesTablesUntilEachHalfIsMerged(t *testing.T) {
+	f, random := newFamily(t, roomy{vfs.NewMem()}), rand.New(rand.NewPCG(1, 1))
+	f.checkpoint(random, 2000)
+	_, size := f.wanted(0)
+	whole := f.view.versions[0].tables[0]
+	f.split(0)
+	f.checkpoint(random, 0)
+	for _, v := range f.view.versions {
+		if len(v.tables) != 1 || v.tables[0].File != whole.File {
+			t.Fatalf("shard %d has %d tables, and not just its parent's", v.shard, len(v.tables))
+		}
+	}
+	f.settle()
+	lower, upper := f.view.versions[0], f.view.versions[1]
+	if held := lower.tables.RowBytes() + upper.tables.RowBytes(); held != size || lower.clipped || upper.clipped || fileOf(whole).refs.Load() != 0 {
+		t.Errorf("the halves hold %d bytes of rows for %d, and the old file has %d users", held, size, fileOf(whole).refs.Load())
+	}
+	f.check()
+}
