@@ -57,7 +57,7 @@ func typed(err error) error {
 type Options struct {
 	// Seeds are addresses of nodes, as host:port. One that answers is enough, and all that do must be in one cluster.
 	Seeds []string
-	// SecretFile holds the cluster's secret. It is needed off loopback.
+	// SecretFile holds the gateways' secret, or the cluster's. It is needed off loopback.
 	SecretFile string
 	// Hold is how long a call is retried. Zero means 4 seconds, and over a day means a day.
 	Hold time.Duration

@@ -13,28 +13,41 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 )
 
-// guardPort loads a port's passwords and certificate, and reads their files again when they change.
-func guardPort(log *slog.Logger, port, passwordFile, variable, certFile, keyFile string) (*credentials.Passwords, *tls.Config, error) {
-	watch := credentials.NewWatch(passwordFile, certFile, keyFile)
-	passwords, err := credentials.Load(passwordFile, variable)
-	if err != nil {
-		return nil, nil, err
+// portFiles name a port's credentials. The variable may have its password.
+type portFiles struct{ passwords, variable, users, cert, key string }
+
+// portGuard has what they hold.
+type portGuard struct {
+	passwords *credentials.Passwords
+	users     *credentials.Users
+	tls       *tls.Config
+}
+
+// guardPort loads a port's credentials, and reads their files again when they change.
+func guardPort(log *slog.Logger, port string, files portFiles) (g portGuard, err error) {
+	watch := credentials.NewWatch(files.passwords, files.users, files.cert, files.key)
+	if g.passwords, err = credentials.Load(files.passwords, files.variable); err != nil {
+		return g, err
 	}
-	certificate, err := credentials.LoadCertificate(certFile, keyFile, log)
-	if err != nil {
-		return nil, nil, err
+	if g.users, err = credentials.LoadUsers(files.users, g.passwords); err != nil {
+		return g, err
 	}
-	if passwordFile != "" || certFile != "" {
+	certificate, err := credentials.LoadCertificate(files.cert, files.key, log)
+	if err != nil {
+		return g, err
+	}
+	if g.tls = certificate.Config(); files != (portFiles{variable: files.variable}) {
+		passwords, users := g.passwords, g.users
 		onChange(watch, func() {
 			n, err := passwords.Reload()
-			if err = errors.Join(err, certificate.Reload()); err != nil {
+			if err = errors.Join(err, users.Reload(), certificate.Reload()); err != nil {
 				log.Error("cannot reload a file; what it held before still holds", "port", port, "error", err)
 			} else {
-				log.Info("reloaded credentials", "port", port, "passwords_in_file", n, "certificate", certificate != nil)
+				log.Info("reloaded credentials", "port", port, "passwords_in_file", n, "certificate", certificate != nil, "users", len(*users.Current()))
 			}
 		})
 	}
-	return passwords, certificate.Config(), nil
+	return g, nil
 }
 
 // watchInterval is how often files of credentials are looked at.

@@ -72,7 +72,9 @@ func (f *serviceFlags) logger() *slog.Logger {
 		log = slog.New(slog.NewJSONHandler(serviceLog, options))
 	}
 	slog.SetDefault(log) // for libraries
-	onHangup(func() { log.Info("SIGHUP reloads any password and certificate files; other settings need a restart") })
+	onHangup(func() {
+		log.Info("SIGHUP reloads any files of passwords, users and certificates; other settings need a restart")
+	})
 	return log
 }
 
@@ -99,9 +101,11 @@ func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (_ io.Closer
 	if err := options.Sizing.Check(); err != nil {
 		return nil, err
 	}
-	if options.Passwords, options.TLS, err = guardPort(log, "http", f.HTTPPasswordFile, httpPasswordVariable, f.HTTPTLSCert, f.HTTPTLSKey); err != nil {
+	guard, err := guardPort(log, "http", portFiles{passwords: f.HTTPPasswordFile, variable: httpPasswordVariable, cert: f.HTTPTLSCert, key: f.HTTPTLSKey})
+	if err != nil {
 		return nil, err
 	}
+	options.Passwords, options.TLS = guard.passwords, guard.tls
 	listener, err := listen(f.HTTP, f.HTTPFD)
 	if err != nil {
 		return nil, fmt.Errorf("open the --http port: %w", err)

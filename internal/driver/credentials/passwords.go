@@ -4,7 +4,6 @@ package credentials
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/spotkv/spotkv/internal/redis/acl"
 )
 
 const (
@@ -118,47 +119,14 @@ func (p *Passwords) set(lines []string) {
 
 // Accepts takes a time that tells nothing of the passwords, not even their lengths.
 func (p *Passwords) Accepts(given []byte) bool {
-	_, ok := p.Grant(given)
-	return ok
-}
-
-// Grant stands for a password that was accepted.
-type Grant struct {
-	digest [sha256.Size]byte
-	// among are the passwords that it was last found in.
-	among *[][sha256.Size]byte
-}
-
-// Grant is Accepts for a connection that goes on.
-func (p *Passwords) Grant(given []byte) (Grant, bool) {
-	g := Grant{digest: sha256.Sum256(given)}
-	ok := p.Honours(&g)
-	return g, ok
-}
-
-// Honours reports whether a grant's password is still one. That costs next to nothing between reloads.
-func (p *Passwords) Honours(g *Grant) bool {
-	if p == nil {
-		return true
-	}
-	digests, matches := p.digests.Load(), 0
-	if g.among == digests {
-		return true
-	}
-	for _, known := range *digests {
-		matches |= subtle.ConstantTimeCompare(g.digest[:], known[:])
-	}
-	if matches == 1 {
-		g.among = digests
-	}
-	return matches == 1
+	return p == nil || acl.Accepts(*p.digests.Load(), sha256.Sum256(given))
 }
 
 func read(path, variable string, current *Passwords) ([]string, error) {
 	text, source, err := os.Getenv(variable), variable, error(nil)
 	if path != "" {
 		source = path
-		text, err = readFile(path)
+		text, err = readFile(path, maxFileBytes)
 	} else if text == "" {
 		return nil, nil
 	}
@@ -174,15 +142,15 @@ func read(path, variable string, current *Passwords) ([]string, error) {
 	return lines, nil
 }
 
-func readFile(path string) (string, error) {
+func readFile(path string, maxBytes int) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return "", errors.Unwrap(err) // the caller names the file
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if len(text) > maxFileBytes {
-		err = fmt.Errorf("the file is over %d bytes", maxFileBytes)
+	text, err := io.ReadAll(io.LimitReader(file, int64(maxBytes)+1))
+	if len(text) > maxBytes {
+		err = fmt.Errorf("the file is over %d bytes", maxBytes)
 	}
 	return string(text), err
 }

@@ -25,13 +25,14 @@ func TestAConnectionEndsWithItsPassword(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	addr, _ := start(t, commandtest.NewCluster(1), Options{Passwords: passwords})
+	users := credentials.UsersOf(passwords)
+	addr, _ := start(t, commandtest.NewCluster(1), Options{Users: users})
 	old, kept, renewed := dial(t, addr), dial(t, addr), dial(t, addr)
 	old.do("auth", "the-old-password")
 	renewed.do("auth", "the-old-password")
 	kept.do("auth", "the-new-password")
 	write("the-new-password")
-	if _, err := passwords.Reload(); err != nil {
+	if _, err := passwords.Reload(); err != nil || users.Reload() != nil {
 		t.Fatal(err)
 	}
 	old.send("set k leak", "set k leak")
@@ -44,7 +45,7 @@ func TestAConnectionEndsWithItsPassword(t *testing.T) {
 }
 
 func TestWrongPasswordsAreSlowed(t *testing.T) {
-	p, began := connect(t, Options{Passwords: credentials.Fixed("sesame")}), time.Now()
+	p, began := connect(t, Options{Users: credentials.UsersOf(credentials.Fixed("sesame"))}), time.Now()
 	p.send(slices.Repeat([]string{"auth guess"}, 3)...)
 	if p.expect("-WRONGPASS", "-WRONGPASS", "-WRONGPASS"); time.Since(began) < 300*time.Millisecond {
 		t.Errorf("three guesses took %v", time.Since(began))
@@ -52,13 +53,13 @@ func TestWrongPasswordsAreSlowed(t *testing.T) {
 }
 
 func TestAnUnfinishedLineIsRefusedBeforeThePassword(t *testing.T) {
-	p := connect(t, Options{Passwords: credentials.Fixed("sesame")})
+	p := connect(t, Options{Users: credentials.UsersOf(credentials.Fixed("sesame"))})
 	p.write([]byte("echo " + strings.Repeat("x", 9<<10)))
 	p.expect("-ERR Protocol error: too big inline")
 }
 
 func TestStrangersGiveWayToNewConnections(t *testing.T) {
-	addr, _ := start(t, commandtest.NewCluster(1), Options{MaxClients: 2, Passwords: credentials.Fixed("sesame")})
+	addr, _ := start(t, commandtest.NewCluster(1), Options{MaxClients: 2, Users: credentials.UsersOf(credentials.Fixed("sesame"))})
 	known := dial(t, addr)
 	known.do("auth", "sesame")
 	stranger := dial(t, addr)
@@ -74,7 +75,7 @@ func TestStrangersGiveWayToNewConnections(t *testing.T) {
 
 func TestResetGivesAStrangerNoMoreTime(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{Passwords: credentials.Fixed("sesame")})
+		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{Users: credentials.UsersOf(credentials.Fixed("sesame"))})
 		defer stop()
 		p, began := dial(), time.Now()
 		time.Sleep(clientTimeout / 2)

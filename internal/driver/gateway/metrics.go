@@ -39,7 +39,7 @@ func (s *server) collectCounts(out chan<- prometheus.Metric) {
 func (s *server) registerMetrics() {
 	metrics := promauto.With(s.Metrics)
 	if s.Metrics != nil {
-		s.Metrics.MustRegister(prometheus.CollectorFunc(s.collectCounts))
+		s.Metrics.MustRegister(prometheus.CollectorFunc(s.collectCounts), prometheus.CollectorFunc(s.collectUsers))
 	}
 	calls := metrics.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "spotkv_gateway_call_seconds", Buckets: callBuckets,

@@ -22,14 +22,6 @@ func (s *server) Now() cluster.Now {
 // After implements conn.Process.
 func (s *server) After(d time.Duration, f func()) { time.AfterFunc(d, f) }
 
-// Grant implements conn.Process.
-func (s *server) Grant(password []byte) (honoured func() bool) {
-	if grant, ok := s.Passwords.Grant(password); ok {
-		return func() bool { return s.Passwords.Honours(&grant) }
-	}
-	return nil
-}
-
 // Shortage implements conn.Process. It wakes dropHoarders.
 func (s *server) Shortage() {
 	select {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestKeysAreRefusedAfterAFailedSelect(t *testing.T) {
-	addr, _ := start(t, commandtest.NewCluster(4), Options{AllowFlush: true, Passwords: credentials.Fixed("pw")})
+	addr, _ := start(t, commandtest.NewCluster(4), Options{AllowFlush: true, Users: credentials.UsersOf(credentials.Fixed("pw"))})
 	for _, failing := range [][]string{
 		{"auth pw", "select 99"}, {"auth pw", "select x"}, {"auth pw", "select"}, {"select 0", "auth pw"},
 		{"auth pw", "multi", "select 99", "set k wrong", "exec"},

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -46,8 +47,8 @@ type Backend = conn.Backend
 
 // Options configure a gateway.
 type Options struct {
-	// Passwords has what clients must give. It may be nil only on loopback.
-	Passwords *credentials.Passwords
+	// Users has who may do what. It may be nil only on loopback.
+	Users *credentials.Users
 	// TLS, if set, encrypts clients' connections.
 	TLS *tls.Config
 	// AllowFlush turns on FLUSHALL, FLUSHDB and KEYS.
@@ -74,11 +75,13 @@ type Options struct {
 	Metrics prometheus.Registerer
 }
 
+func (o *Options) users() *credentials.Users { return cmp.Or(o.Users, credentials.UsersOf(nil)) }
+
 // Check says why the options do not suit a listening address.
 func (o *Options) Check(addr net.Addr) error {
 	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
-		if err := o.Passwords.Expose(); err != nil {
-			return fmt.Errorf("%s is not a loopback address, so %w: give --password-file or set SPOTKV_PASSWORD", addr, err)
+		if err := o.users().Expose(); err != nil {
+			return fmt.Errorf("%s is not a loopback address, so %w", addr, err)
 		}
 	}
 	if o.Successor != "" {
@@ -158,6 +161,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if err != nil {
 		return fmt.Errorf("watch for closed connections: %w", err)
 	}
+	o.Users = o.users()
 	s := &server{
 		Options: o, started: time.Now().Add(-time.Second), hangups: watch, ports: ports, clients: map[int64]*client{},
 		shortage: make(chan struct{}, 1), surveys: make(chan struct{}, maxSurveys),
@@ -165,7 +169,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	defer s.closeLookout()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	s.shared = conn.New(s, conn.Options{
-		Backend: backend, Session: rand.Uint64(), NeedsPassword: o.Passwords != nil, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
+		Backend: backend, Session: rand.Uint64(), Users: o.Users.Directory, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
 		Hold: o.Hold, WriteHold: o.WriteHold, SlowlogOver: o.SlowlogOver, Successor: o.Successor, Memory: o.Memory,
 		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port, ClusterAddress: o.ClusterAddress,
 	})
@@ -175,6 +179,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.dropHoarders(serving)
+	go s.followUsers(serving)
 	var accepting, running sync.WaitGroup
 	for _, p := range ports {
 		accepting.Go(func() { s.acceptAll(p, &running) })
@@ -258,7 +263,7 @@ func (s *server) admit(socket net.Conn, clustered bool) *client {
 	if clustered {
 		c.conn.ServeAsCluster()
 	}
-	if s.clients[c.id] = c; s.Passwords != nil {
+	if s.clients[c.id] = c; !c.conn.Known() {
 		s.strangers.PushBack(c.id)
 	}
 	return c

@@ -22,7 +22,7 @@ func connect(t *testing.T, o Options) *peer {
 }
 
 func TestNothingWorksBeforeThePassword(t *testing.T) {
-	p := connect(t, Options{Passwords: credentials.Fixed("sesame")})
+	p := connect(t, Options{Users: credentials.UsersOf(credentials.Fixed("sesame"))})
 	p.send("get k", "info", "multi", "hello 3", "auth wrong", "auth other sesame", "hello 3 auth default wrong", "set k "+strings.Repeat("v", 1<<20))
 	p.expect("-NOAUTH", "-NOAUTH", "-NOAUTH", "-NOAUTH", "-WRONGPASS", "-WRONGPASS", "-WRONGPASS", "-NOAUTH")
 	p.send("auth sesame", "set k "+strings.Repeat("v", 1<<20), "reset", "get k")
@@ -34,8 +34,8 @@ func TestNothingWorksBeforeThePassword(t *testing.T) {
 
 func TestAPasswordIsRequiredOffLoopback(t *testing.T) {
 	everywhere, loopback := &net.TCPAddr{IP: net.IPv4zero}, &net.TCPAddr{IP: net.IPv6loopback}
-	if (&Options{}).Check(everywhere) == nil || (&Options{}).Check(loopback) != nil || (&Options{Passwords: credentials.Fixed("None")}).Check(everywhere) == nil ||
-		(&Options{Passwords: credentials.Fixed("p")}).Check(loopback) != nil || (&Options{Passwords: credentials.Fixed("open-sesame-now")}).Check(everywhere) != nil {
+	if (&Options{}).Check(everywhere) == nil || (&Options{}).Check(loopback) != nil || (&Options{Users: credentials.UsersOf(credentials.Fixed("None"))}).Check(everywhere) == nil ||
+		(&Options{Users: credentials.UsersOf(credentials.Fixed("p"))}).Check(loopback) != nil || (&Options{Users: credentials.UsersOf(credentials.Fixed("open-sesame-now"))}).Check(everywhere) != nil {
 		t.Error("wrong verdict")
 	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
 // The same machines may wait at several seeds, which do not agree among themselves. So a command founds
@@ -26,6 +28,9 @@ func (c *Client) reserveMachines(ctx context.Context, id cluster.ID, options Ini
 			return d, err
 		}
 		answers, err := askAll[wire.Description](ctx, c, 0, pledgers(d), c.timeout, &wire.Describe{Pledge: id})
+		if errors.Is(err, transport.ErrForbidden) {
+			return nil, err
+		}
 		taken := false
 		for _, a := range answers {
 			taken = taken || a.Spec.ID != 0 || (a.Pledged != id && a.Pledged != 0) // an older release gives no pledges

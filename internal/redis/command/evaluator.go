@@ -75,6 +75,7 @@ type request struct {
 	scripts   scripting.Engine // made on first use
 	newEngine func() scripting.Engine
 	tether    tether
+	rights    knownRights
 	// sharing is nil outside a transaction across shards.
 	sharing *sharing
 	// keyChanges are those whose events have yet to be emitted.

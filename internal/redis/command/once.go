@@ -260,7 +260,8 @@ func digestOf(db DB, transaction bool, commands []Args) []byte {
 		if len(rest) > 0 && strings.HasPrefix(name, "evalsha") {
 			name, rest = strings.Replace(name, "sha", "", 1)+strings.ToLower(string(rest[0])), rest[1:]
 		} else if len(rest) > 0 && strings.HasPrefix(name, "eval") {
-			name, rest = name+scripting.SHA(rest[0]), rest[1:]
+			_, source := cutRights(rest[0])
+			name, rest = name+scripting.SHA(source), rest[1:]
 		}
 		b = codec.AppendBytes(b, []byte(name))
 		for _, arg := range rest {

@@ -80,6 +80,10 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		if err := x.exceeded(); err != nil {
 			return err
 		}
+		rights, source, err := x.rights.open(args[1])
+		if err != nil {
+			return err
+		}
 		x.instant = 0 // each script of a transaction has its own
 		if m := x.image(); m == nil || m.here == nil {
 			x.tether.tie(keys)
@@ -87,10 +91,13 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		}
 		start, proto, trial := len(x.out), x.proto, rehearsal{}
 		reply, steps, err := x.engine().Run(scripting.Run{
-			Source: args[1], Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
+			Source: source, Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
+				if call.OnlyCheck {
+					return rights.answerCheck(call.Args)
+				}
 				x.out, x.proto = x.out[:start], call.Proto
-				spec, err := findForScript(call.Args, !call.NoWrites)
+				spec, err := findForScript(call.Args, !call.NoWrites, rights)
 				if err = cmp.Or(err, x.exceeded()); err != nil {
 					return resp.AppendError(nil, err)
 				}
@@ -116,7 +123,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 }
 
 // findForScript is Find, for a script.
-func findForScript(args Args, mayWrite bool) (*Spec, error) {
+func findForScript(args Args, mayWrite bool, rights *Rights) (*Spec, error) {
 	spec, err := Find(args)
 	switch {
 	case spec == nil:
@@ -130,7 +137,7 @@ func findForScript(args Args, mayWrite bool) (*Spec, error) {
 	case spec.Has(Write) && !mayWrite:
 		return nil, Errorf("Write commands are not allowed from read-only scripts.")
 	}
-	return spec, nil
+	return spec, rights.checkInScript(spec, args)
 }
 
 // miscounted reports whether a command, or its subcommand, has the wrong number of words.

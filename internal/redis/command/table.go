@@ -270,8 +270,8 @@ func table() []group {
 			def("script", -2, 0, none, nil, "LOAD script | EXISTS sha1 [sha1 ...]", "Stores a script for all gateways, or looks for one."),
 		}},
 		{"connection", []Spec{
-			def("hello", -1, 0, none, nil, "[2 | 3 [AUTH default password] [SETNAME name]]", "Chooses the protocol version."),
-			def("auth", -2, 0, none, nil, "[default] password", "Gives the gateway's password."),
+			def("hello", -1, 0, none, nil, "[2 | 3 [AUTH user password] [SETNAME name]]", "Chooses the protocol version."),
+			def("auth", -2, 0, none, nil, "[user] password", "Logs in."),
 			def("ping", -1, 0, none, ping, "[message]", "Checks that the gateway answers."),
 			def("echo", 2, 0, none, echo, "message", "Returns the message."),
 			def("select", 2, 0, none, selectDB, "db", "Chooses a database, from 0 to 15."),
@@ -284,6 +284,7 @@ func table() []group {
 		{"server", []Spec{
 			def("info", -1, 0, none, nil, "[section ...]", "Describes this gateway. The section keyspace, which asks every shard, comes only if it is named."),
 			def("command", -1, 0, none, nil, "[COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command ...]", "Describes commands."),
+			def("acl", -2, 0, none, nil, "WHOAMI | LIST | USERS | CAT [category] | LOG [count | RESET]", "Describes this gateway's users, and what it has denied them. Only their file changes them."),
 			def("hotspots", 1, 0, none, nil, "", "Lists the cluster's hottest shards and keys and its largest keys, as text. It is spotkv's own."),
 			def("slowlog", -2, 0, none, nil, "GET [count] | LEN | RESET", "Lists this gateway's latest slow commands."),
 			def("config", -2, 0, none, nil, "GET pattern [pattern ...] | SET notify-keyspace-events letters", "Returns the few settings that tools ask for, or chooses the whole cluster's keyspace events."),

@@ -177,7 +177,9 @@ func (b *blocker) wait() {
 	if !b.sure { // a key of the wrong type wakes nobody
 		until = min(until, b.since+lookAfter)
 	}
-	over := func() bool { return b.seat.Called() || b.pipe.dismissed() || b.pipe.now >= until }
+	over := func() bool {
+		return b.seat.Called() || b.pipe.dismissed() || b.pipe.now >= until || b.revoked() || b.login.user.Check(b.spec, b.args) != nil
+	}
 	if !over() && !b.shared.lines.Sit(&b.seat) {
 		b.finish(nil, errTooManyWaits)
 		return
@@ -191,7 +193,8 @@ const lookAfter = 2 * time.Second
 
 func (b *blocker) waited() {
 	lines, timedOut := b.shared.lines, b.pipe.now >= b.deadline
-	if b.seat.Called() && !timedOut && !b.pipe.dismissed() && !b.revoked() {
+	denied := b.permit(b.spec, b.args)
+	if b.seat.Called() && !timedOut && !b.pipe.dismissed() && denied == nil {
 		b.try()
 		return
 	}
@@ -200,9 +203,8 @@ func (b *blocker) waited() {
 	case b.pipe.dismissed(): // libraries send it again on a new connection, where an error would reach the application
 		b.quitting = true
 		b.finish(nil, nil)
-	case b.revoked():
-		b.quitting = true
-		b.finish(nil, errRevoked)
+	case denied != nil:
+		b.finish(nil, denied)
 	case !b.sure:
 		b.look()
 	case timedOut:

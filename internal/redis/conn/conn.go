@@ -112,6 +112,7 @@ func (c *Conn) Flush() State {
 		p.end()
 	}
 	cutOff := c.session.deliver()
+	c.session.login.report(p.id)
 	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff}
 	state.Wake = min(p.wake(), c.inputWake(), orNever(c.session.mailbox.lookAt))
 	return state
@@ -121,7 +122,10 @@ func (c *Conn) Flush() State {
 func (c *Conn) Output() []byte { return c.pipe.takeOutput() }
 
 // Wrote takes back what Output has returned, once that is in the socket.
-func (c *Conn) Wrote(written []byte) { c.pipe.wrote(written) }
+func (c *Conn) Wrote(written []byte) {
+	c.session.login.used.ReplyBytes += int64(len(written))
+	c.pipe.wrote(written)
+}
 
 // HangUp says that the client has closed its end, and may have gone on with another connection. None of its writes
 // lands after a command that is submitted from now on. If it has only finished sending, it still gets its replies.
@@ -145,7 +149,7 @@ func (c *Conn) Unwatched(since time.Duration) { c.pipe.sight.unseenSince = since
 // Call submits a call of the job that is under way. Its Done may be called at once.
 func (c *Conn) Call(call router.Call) { c.pipe.call(call) }
 
-// Known reports whether the client has given a password at some time. Any goroutine may call it.
+// Known reports whether the client has been some user at some time. Any goroutine may call it.
 func (c *Conn) Known() bool { return c.session.known.Load() }
 
 // Name returns what the client calls itself. Any goroutine may call it.

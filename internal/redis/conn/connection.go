@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/redis/acl"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -33,6 +34,7 @@ func wishesOf(name string) (unordered, impatient bool) {
 // labels are what CLIENT LIST shows of a client. Each change makes a copy, so that any goroutine may read them.
 type labels struct {
 	name, library, version string
+	user                   *acl.User // nil until it has logged in
 	db                     command.DB
 	opened                 time.Duration
 }
@@ -63,13 +65,13 @@ func checkLabel(what string, value []byte) error {
 }
 
 func (c *session) auth(args command.Args) ([]byte, error) {
-	user := []byte("default")
+	user := []byte(acl.Default)
 	switch {
 	case len(args) > 3:
 		return nil, command.ErrSyntax
 	case len(args) == 3:
 		user = args[1]
-	case !c.shared.NeedsPassword:
+	case c.shared.Users.Current().LogIn(acl.Default, acl.Digest{}) != nil:
 		return nil, command.Errorf("AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	}
 	if !c.logIn(args, user, args[len(args)-1]) {
@@ -135,7 +137,8 @@ func (c *session) reset(command.Args) ([]byte, error) {
 	if c.trusted {
 		c.greeted = c.pipe.now
 	}
-	c.proto, c.trusted = resp.RESP2, !c.shared.NeedsPassword
+	c.proto = resp.RESP2
+	c.logOut()
 	return resp.AppendSimple(nil, "RESET"), c.setName(nil)
 }
 
@@ -223,8 +226,11 @@ func (s *Shared) listClients() string {
 }
 
 func describeClient(p *pipeline, now time.Duration) string {
-	l := p.labels.Load()
+	l, user := p.labels.Load(), acl.Default
+	if l.user != nil {
+		user = l.user.Name
+	}
 	remote, local := p.host.Addresses()
-	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=default lib-name=%s lib-ver=%s\n",
-		p.id, remote, local, l.name, (now-l.opened)/time.Second, l.db, l.library, l.version)
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=%s lib-name=%s lib-ver=%s\n",
+		p.id, remote, local, l.name, (now-l.opened)/time.Second, l.db, user, l.library, l.version)
 }

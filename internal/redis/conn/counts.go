@@ -9,7 +9,7 @@ import (
 )
 
 // errorCodes are the only labels for errors, since a script can reply with any code.
-var errorCodes = [...]string{"other", "ERR", "WRONGTYPE", "NOTAPPLIED", "UNKNOWN", "NOAUTH", "WRONGPASS", "NOPROTO", "NOSCRIPT", "EXECABORT", "CROSSSLOT", "BUSYKEY"}
+var errorCodes = [...]string{"other", "ERR", "WRONGTYPE", "NOTAPPLIED", "UNKNOWN", "NOAUTH", "NOPERM", "WRONGPASS", "NOPROTO", "NOSCRIPT", "EXECABORT", "CROSSSLOT", "BUSYKEY"}
 
 // countStripes is how many copies of the counters the connections share, so that processors seldom meet on one.
 const countStripes = 16

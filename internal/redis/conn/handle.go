@@ -10,8 +10,6 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-const errNoAuth resp.Error = "NOAUTH Authentication required."
-
 var okReply = []byte(resp.OK)
 
 // handler answers a command at the gateway. It returns no reply if it has queued one, or has put the command off.
@@ -19,7 +17,7 @@ type handler func(*session, command.Args) ([]byte, error)
 
 var handlers = map[string]handler{
 	"hello": (*session).hello, "auth": (*session).auth, "client": (*session).client,
-	"reset": (*session).reset, "quit": (*session).quit,
+	"reset": (*session).reset, "quit": (*session).quit, "acl": describeUsers,
 	"multi": (*session).multi, "exec": (*session).exec, "discard": (*session).discard,
 	"watch": (*session).watch, "unwatch": (*session).unwatch,
 	"scan": (*session).scan, "keys": (*session).keys, "dbsize": (*session).dbsize,
@@ -32,23 +30,21 @@ var handlers = map[string]handler{
 	"unsubscribe": unsubscribe(command.Channel), "punsubscribe": unsubscribe(command.Pattern), "sunsubscribe": unsubscribe(command.ShardChannel),
 }
 
-var (
-	beforeAuth = []string{"auth", "hello", "quit", "reset"}
-	notQueued  = []string{"exec", "discard", "quit", "reset"}
-)
+var notQueued = []string{"exec", "discard", "quit", "reset"}
 
 func (c *session) handle(args command.Args) {
 	spec, err := command.Find(args)
-	c.begin(spec)
+	if c.begin(spec); err == nil {
+		err = c.permit(spec, args)
+	}
+	for _, word := range args {
+		c.login.used.RequestBytes += int64(len(word))
+	}
 	switch {
 	case spec == nil && (command.Is(args[0], "post") || command.Is(args[0], "host:")):
 		// A web page can make a browser send commands to loopback, inside an HTTP request.
 		c.quitting = true
 	case err != nil:
-	case !c.trusted && !slices.Contains(beforeAuth, spec.Name):
-		err = errNoAuth
-	case c.revoked() && !slices.Contains(beforeAuth, spec.Name):
-		err, c.quitting = errRevoked, true
 	case c.onlyListens(spec):
 		err = c.answerListener(spec, args)
 	case spec.Group == "pubsub" && c.shared.Backend.Format() < cluster.Format6:
@@ -81,6 +77,7 @@ func (c *session) begin(spec *command.Spec) {
 	if c.command = 0; spec != nil {
 		c.command = spec.Number
 	}
+	c.login.used.Commands++
 	c.shared.counts.calls[c.pipe.id%countStripes][c.command].Add(1)
 }
 

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -53,23 +54,27 @@ func (c *session) visit(o op, args command.Args, run func(command.Keyspace) ([]b
 var reading = op{hash: noKeys, patient: true}
 
 func (c *session) scan(args command.Args) ([]byte, error) {
+	user := c.login.user
 	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
 		cursor, keys, err := k.Scan(args[1:])
-		return command.AppendPage(nil, cursor, keys), err
+		return command.AppendPage(nil, cursor, slices.DeleteFunc(keys, user.Hides)), err
 	}))
 }
 
 func (c *session) keys(args command.Args) ([]byte, error) {
+	user := c.login.user
 	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
 		keys, err := k.Keys(args[1])
-		return resp.AppendCommand(nil, keys...), err
+		return resp.AppendCommand(nil, slices.DeleteFunc(keys, user.Hides)...), err
 	}))
 }
 
 func (c *session) randomKey(args command.Args) ([]byte, error) {
-	s, none := c.shared, c.proto.AppendNil(nil)
+	s, user, none := c.shared, c.login.user, c.proto.AppendNil(nil)
 	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
-		key, err := survey(s, func() ([]byte, error) { return k.RandomKey(rand.New(rand.NewPCG(s.Session, s.draws.Add(1)))) })
+		key, err := survey(s, func() ([]byte, error) {
+			return k.RandomKeyFor(user.Rights, rand.New(rand.NewPCG(s.Session, s.draws.Add(1))))
+		})
 		if key == nil {
 			return none, err
 		}

@@ -13,7 +13,8 @@ func (c *session) routeOnce(spec *command.Spec, args command.Args) error {
 	o, err := command.ParseOnce(args)
 	if err != nil {
 		return err
-	} else if len(o.Command) > 0 && command.Lookup(o.Command[0]).Has(command.Script) {
+	}
+	if args[1] = c.login.user.Token(o.Token); len(o.Command) > 0 && command.Lookup(o.Command[0]).Has(command.Script) {
 		return c.routeScript(args, o.Command)
 	}
 	if len(o.Command) > 0 && !c.tx.open {

@@ -283,6 +283,7 @@ func (p *pipeline) advance() {
 		}
 		if reply := p.out[start:]; len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure {
 			p.shared.counts.countError(o.command, reply)
+			p.logScriptDenial(reply)
 		}
 		if o.body != nil {
 			p.observe(o)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -32,13 +33,19 @@ func (s *Shared) scriptStore(caller Caller, within time.Duration) command.Keyspa
 // An unknown script is left for the shard to refuse, so that in a transaction the error comes in its turn.
 func (c *session) routeScript(args, eval command.Args) error {
 	s, spec := c.shared, command.Lookup(eval[0])
+	bySHA := strings.HasPrefix(spec.Name, "evalsha")
 	route := func(source []byte) error {
 		if source != nil {
 			eval[0], eval[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
 		}
+		if user := c.login.user; user.Confines() && s.Backend.Format() < cluster.Format6 {
+			return command.Errorf("scripts of a user with limited rights need every node to be upgraded")
+		} else if source != nil || !bySHA {
+			eval[1] = user.Confine(eval[1])
+		}
 		return c.route(command.Lookup(args[0]), args)
 	}
-	if !strings.HasPrefix(spec.Name, "evalsha") {
+	if !bySHA {
 		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.
 		s.rememberScript(script.SHA(eval[1]), eval[1])
 		return route(nil)

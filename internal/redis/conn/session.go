@@ -27,7 +27,7 @@ type session struct {
 
 	proto               resp.Proto
 	trusted             bool
-	honoured            func() bool   // whether its password is still one, or nil
+	login               login
 	greeted             time.Duration // when the wait for a password began
 	known               atomic.Bool
 	quitting            bool
@@ -57,8 +57,9 @@ type session struct {
 }
 
 func (c *session) init(s *Shared, p *pipeline, r *resp.Reader) {
-	c.shared, c.pipe, c.reader, c.proto, c.trusted, c.greeted = s, p, r, resp.RESP2, !s.NeedsPassword, p.now
+	c.shared, c.pipe, c.reader, c.proto, c.greeted = s, p, r, resp.RESP2, p.now
 	p.labels.Store(&labels{opened: p.now})
+	c.logOut()
 }
 
 // limits returns those of the next command. Begun means that much of it has come.

@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/acl"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/pubsub"
 	"github.com/spotkv/spotkv/internal/redis/script"
@@ -31,8 +32,6 @@ type Process interface {
 	Mono() time.Duration
 	// After calls a function later, on any goroutine.
 	After(time.Duration, func())
-	// Grant checks a password, and returns a way to ask whether it is still one, or nil.
-	Grant(password []byte) (honoured func() bool)
 	// Observe takes in how long a command for the shards took, from its arrival to its reply.
 	Observe(write bool, took time.Duration)
 	// Shortage says that memory is short. It must not block.
@@ -47,8 +46,10 @@ type Process interface {
 type Options struct {
 	Backend Backend
 	// Session must be random and new for each gateway.
-	Session                              uint64
-	NeedsPassword, AllowFlush, Unordered bool
+	Session uint64
+	// Users may be nil, which lets anyone do anything.
+	Users                 *acl.Directory
+	AllowFlush, Unordered bool
 	// Hold and WriteHold are the backend's, as in router.Options. A Hold that is given also bounds the wait of a lone read.
 	Hold, WriteHold time.Duration
 	SlowlogOver     time.Duration
@@ -90,6 +91,7 @@ type Shared struct {
 	failures                 [2]atomic.Int64 // NOTAPPLIED and UNKNOWN
 	counts                   *commandCounts
 	slow                     slowlog
+	denials                  acl.Log
 	lastCount                lastCount
 	listing                  sync.Mutex // see listClients
 }
@@ -100,6 +102,7 @@ func New(p Process, o Options) *Shared {
 		Options: o, Process: p, owners: o.Backend.Map(), started: p.Now(), longestWait: cmp.Or(o.Hold, math.MaxInt64),
 		scripts: script.NewCache[[]byte](), counts: newCommandCounts(), room: waitingRoom{lines: map[cluster.ShardID]*line{}},
 	}
+	s.Users = cmp.Or(o.Users, acl.Open())
 	s.Hold = cmp.Or(o.Hold, router.DefaultHold)
 	s.WriteHold = cmp.Or(o.WriteHold, s.Hold)
 	s.roomy.Store(int64(o.Memory.Connections / 4 / roomyBytes))

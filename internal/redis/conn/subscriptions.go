@@ -57,7 +57,11 @@ func subscribe(kind command.TopicKind) handler {
 		}
 		c.withMailbox(func(m *mailbox) {
 			topics := topicsOf(kind, args[1:])
-			if err := m.Subscribe(topics); err != nil {
+			err := c.permit(command.Lookup(args[0]), args) // its rights may have changed while it waited
+			if err == nil {
+				err = m.Subscribe(topics)
+			}
+			if err != nil {
 				c.conclude(args, nil, err)
 				return
 			}
@@ -131,7 +135,7 @@ func (c *session) deliver() (cutOff bool) {
 	case p.ended || p.broken:
 		m.Close()
 		return false
-	case m.CutOff() || (c.revoked() && m.Subscribed()):
+	case m.CutOff() || ((c.revoked() || c.login.unfit) && m.Subscribed()):
 		return true
 	}
 	unwritten, taken := len(p.out)+p.writing, 0
@@ -142,6 +146,9 @@ func (c *session) deliver() (cutOff bool) {
 	})
 	before := len(p.out)
 	for _, l := range letters {
+		if c.login.user.HidesMessage(l.Channel, l.Payload) {
+			continue
+		}
 		switch l.Topic.Kind {
 		case command.Pattern:
 			p.out = appendBulks(c.proto.AppendPush(p.out, 4), "pmessage", l.Topic.Name)
@@ -186,12 +193,15 @@ func (c *session) describeTopics(args command.Args) ([]byte, error) {
 	case len(args) == 3:
 		pattern = args[2]
 	}
+	user := c.login.user
 	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
 		names, err := k.Topics(kind, pattern)
 		if kind == command.Pattern {
 			return resp.AppendInt(nil, int64(len(names))), err
 		}
-		return resp.AppendCommand(nil, names...), err
+		return resp.AppendCommand(nil, slices.DeleteFunc(names, func(name []byte) bool {
+			return !user.AllowsTopic(command.Topic{Kind: kind, Name: string(name)}) || user.HidesChannel(name)
+		})...), err
 	}))
 }
 

@@ -73,7 +73,6 @@ func (w *world) Mono() time.Duration { return time.Since(w.began) }
 func (w *world) Now() cluster.Now {
 	return cluster.Now{Mono: w.Mono(), Wall: cluster.Millis(time.Now().UnixMilli())}
 }
-func (*world) Grant([]byte) func() bool    { return nil }
 func (*world) Observe(bool, time.Duration) {}
 func (*world) Shortage()                   {}
 func (*world) Conns() []*Conn              { return nil }

@@ -92,7 +92,7 @@ func TestScriptsLeaveNothingBehind(t *testing.T) {
 }
 
 func TestRefusalsNameTheFunction(t *testing.T) {
-	for name := range strings.FieldsSeq("collectgarbage gcinfo os.clock string.dump cjson.new redis.acl_check_cmd redis.set_repl") {
+	for name := range strings.FieldsSeq("collectgarbage gcinfo os.clock string.dump cjson.new redis.set_repl") {
 		if got := run(NewEngine(), name+"(0)"); !strings.Contains(got, "does not support "+name) {
 			t.Errorf("%s: %s", name, got)
 		}

@@ -29,11 +29,11 @@ const (
 func (e *Engine) redisLibrary(l *lua.State) lua.Value {
 	return library.Seal(l, library.Functions{
 		"pcall": func(c lua.Call) int {
-			reply, _ := e.call(c)
+			reply, _ := e.call(c, false)
 			return c.Push(reply)
 		},
 		"call": func(c lua.Call) int {
-			reply, failed := e.call(c)
+			reply, failed := e.call(c, false)
 			if failed {
 				c.Raise(reply)
 			}
@@ -50,7 +50,14 @@ func (e *Engine) redisLibrary(l *lua.State) lua.Value {
 			}
 			return 0
 		},
-		"acl_check_cmd": library.Refuse("redis.acl_check_cmd"),
+		"acl_check_cmd": func(c lua.Call) int {
+			reply, failed := e.call(c, true)
+			if failed {
+				c.Raise(reply)
+			}
+			allowed, _ := reply.Number()
+			return c.Push(lua.Bool(allowed == 1))
+		},
 		// These do nothing in Valkey either, outside its debugger.
 		"debug":      func(lua.Call) int { return 0 },
 		"breakpoint": func(c lua.Call) int { return c.Push(lua.False) },
@@ -125,7 +132,7 @@ func (e *Engine) log(c lua.Call) int {
 }
 
 // call runs a command, and returns its reply or an error table.
-func (e *Engine) call(c lua.Call) (reply lua.Value, failed bool) {
+func (e *Engine) call(c lua.Call, onlyCheck bool) (reply lua.Value, failed bool) {
 	const sliceBytes = 24
 	if c.N == 0 {
 		return e.errorTable("ERR Please specify at least one argument for this call"), true
@@ -147,7 +154,7 @@ func (e *Engine) call(c lua.Call) (reply lua.Value, failed bool) {
 		c.Allocate(len(s))
 		args[i], held = []byte(s), held+len(s)
 	}
-	encoded := e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.run.ReadOnly || e.script.noWrites})
+	encoded := e.run.Call(Command{Args: args, Proto: e.proto, NoWrites: e.run.ReadOnly || e.script.noWrites, OnlyCheck: onlyCheck})
 	failed = len(encoded) > 0 && resp.Kind(encoded[0]) == resp.Failure
 	return e.toLua(&encoded), failed
 }

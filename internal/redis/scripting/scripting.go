@@ -48,4 +48,6 @@ type Command struct {
 	Proto resp.Proto
 	// NoWrites says that the run is read-only, or the script has declared itself so.
 	NoWrites bool
+	// OnlyCheck asks for 1 if the script has the right to run it, and otherwise 0.
+	OnlyCheck bool
 }

@@ -146,7 +146,7 @@ var grammar = map[string]rule{
 		encoded(cmsgpack.pack, <data>, <any>) | cmsgpack.unpack(cmsgpack.pack(<data>, <data>)) | cmsgpack.unpack('<byte><byte>\1\2\3\4\5\6\7\8') | cmsgpack.unpack_one(encoded(cmsgpack.pack, <data>, 1), <small>)
 		cmsgpack.unpack_limit(encoded(cmsgpack.pack, 1, <data>, 'x'), <small>, <small>) | cmsgpack.pack(('x'):rep(<digits> % 300))
 		struct.pack('<layout>', <number>, <number>) | struct.pack('<layout>', <scalar>, <string>) | struct.unpack('<layout>', '\2<byte><byte>\0<word>\0' .. s:rep(2), <step>) | struct.size('<layout>')
-		redis.status_reply(<string>) | redis.error_reply(<string>) | redis.replicate_commands() | redis.log(redis.LOG_DEBUG, <string>) | redis.set_repl(redis.REPL_ALL) | redis.debug(1) | redis.breakpoint()`),
+		redis.status_reply(<string>) | redis.error_reply(<string>) | redis.replicate_commands() | redis.acl_check_cmd('get', 'k') | redis.log(redis.LOG_DEBUG, <string>) | redis.set_repl(redis.REPL_ALL) | redis.debug(1) | redis.breakpoint()`),
 	// Valkey keeps a setting for later scripts, so each is put back.
 	"jsonsetting": leaves(`(function(x) show(cjson.encode_sparse_array(true, 1, 2)) try(encoded, cjson.encode, x) return cjson.encode_sparse_array(false, 2, 10) end)(<data>)
 		(function(x) show(cjson.encode_number_precision(<step>)) try(encoded, cjson.encode, x) return cjson.encode_number_precision(14) end)(<data>)
