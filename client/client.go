@@ -166,7 +166,7 @@ func (c *Client) run(ctx context.Context, b *batch, args command.Args, r txn.Req
 		return c.runAcrossTags(ctx, r, b.write)
 	}
 	tag := b.place.Hash()
-	reply, err := c.call(ctx, router.Call{Shard: c.backend.Map().ShardOf(tag), Tag: tag, Write: b.write, Patience: router.Impatient, Body: command.Body(c.db.In(args))})
+	reply, err := c.call(ctx, router.Call{Tag: tag, Write: b.write, Patience: router.Impatient, Body: command.Body(c.db.In(args))})
 	if err != nil {
 		return resp.Value{}, typed(err)
 	} else if r.Strayed = command.Strayed(reply); r.Strayed {
@@ -207,8 +207,8 @@ func (c *Client) call(ctx context.Context, call router.Call) ([]byte, error) {
 }
 
 func (c *Client) keyspace(ctx context.Context) command.Keyspace {
-	return command.Keyspace{Map: c.backend.Map(), DB: c.db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		return c.ask(ctx, router.Call{Shard: shard, Write: write}, args)
+	return command.Keyspace{Map: c.backend.Map, DB: c.db, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+		return c.ask(ctx, router.Call{To: shard, Write: write}, args)
 	}}
 }
 

@@ -25,7 +25,7 @@ func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 		return nil, err
 	}
 	tokens, err := command.Watch(c.db, command.Words(keys...), func(tag uint64, write bool, body []byte) ([]byte, error) {
-		return c.call(ctx, router.Call{Shard: c.backend.Map().ShardOf(tag), Tag: tag, Write: write, Body: body})
+		return c.call(ctx, router.Call{Tag: tag, Write: write, Body: body})
 	})
 	if err != nil {
 		return nil, typed(err)

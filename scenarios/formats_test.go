@@ -24,9 +24,9 @@ const formatsDir = "testdata/formats"
 
 // keyspaceOf waits for each request to a cluster.
 func keyspaceOf(c backup.Cluster) command.Keyspace {
-	return command.Keyspace{Map: c.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	return command.Keyspace{Map: c.Map, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 		done := make(chan router.Result, 1)
-		c.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+		c.Submit(router.Call{To: shard, Write: write, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
 		result := <-done
 		if result.Err != nil {
 			return resp.Value{}, result.Err
@@ -38,7 +38,7 @@ func keyspaceOf(c backup.Cluster) command.Keyspace {
 func runOn(t *testing.T, k command.Keyspace, words ...string) resp.Value {
 	t.Helper()
 	args := command.Words(words...)
-	v, err := k.Ask(k.Map.ShardOf(cluster.Hash(args[1])), command.Lookup(args[0]).Has(command.Write), k.DB.In(args))
+	v, err := k.Ask(cluster.Point(cluster.Hash(args[1])), command.Lookup(args[0]).Has(command.Write), k.DB.In(args))
 	if err != nil {
 		t.Fatalf("%.40q: %v", words, err)
 	}

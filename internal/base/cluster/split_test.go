@@ -10,7 +10,7 @@ func TestAnySeriesOfSplitsTilesTheHashes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, roots := range []uint32{1, 3, 1000, MaxShards / 4} {
 		spec := Spec{Shards: roots, Cells: 1}
-		ranges := slices.Clone(spec.Map().Ranges())
+		ranges := spec.Map().Ranges()
 		for range 500 {
 			r := &ranges[max(len(ranges)-1-random.IntN(20), 0)]
 			if !spec.CanSplit(r.Shard, r.Depth) {
@@ -25,8 +25,12 @@ func TestAnySeriesOfSplitsTilesTheHashes(t *testing.T) {
 			}
 			ranges = append(ranges, Range{HashRange: spec.Hashes(child, r.Depth), Shard: child, Depth: r.Depth})
 		}
-		if _, err := NewMap(ranges); err != nil {
-			t.Errorf("with %d roots: %v", roots, err)
+		m := spec.Map()
+		for _, r := range ranges {
+			m = m.With(r.Shard, r.Depth)
+		}
+		if checkTiling(t, m); m.Len() != len(ranges) || slices.ContainsFunc(ranges, func(r Range) bool { return *m.Range(r.Shard) != r }) {
+			t.Errorf("with %d roots, the map has other ranges", roots)
 		}
 	}
 }

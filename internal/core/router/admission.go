@@ -101,8 +101,8 @@ func (a *admission) hasRoom() bool { return float64(a.inFlight.len+1) <= a.windo
 
 // admit starts a call, or has it wait for a place in the window.
 func (r *Router) admit(c *call) {
-	a := &r.routes.cellOf(c.Shard).admission
-	switch {
+	a := &c.shard.cell.admission
+	switch c.window = a; {
 	case c.Patience >= Exempt:
 		r.start(c)
 	case a.queued == 0 && a.hasRoom():
@@ -132,7 +132,7 @@ func (l *load) placeEnds(c *call) time.Duration {
 	return c.admitted + stay
 }
 
-// leave takes a call out of the window, or out of the queue for it.
+// leave takes a call out of the window, or out of the queue for it, if it is in either.
 func (a *admission) leave(c *call) {
 	if c.placed {
 		a.inFlight.remove(windowLink, c)

@@ -126,7 +126,7 @@ func (w *crowd) run(d time.Duration, offer func(*Router)) (ended []endedCall) {
 func (w *crowd) submit(r *Router, c Call, then func()) {
 	start := w.now
 	c.Body, c.Done = []byte("body"), func(result Result) {
-		w.ended = append(w.ended, endedCall{c.Shard, w.now, w.now - start, result.Err})
+		w.ended = append(w.ended, endedCall{r.Map().ShardOf(c.To.First), w.now, w.now - start, result.Err})
 		then()
 	}
 	r.Submit(c)
@@ -136,7 +136,7 @@ func (w *crowd) submit(r *Router, c Call, then func()) {
 func (w *crowd) openLoop(rate float64, shard func() cluster.ShardID) func(*Router) {
 	return func(r *Router) {
 		for due := rate / 1000 / float64(len(w.routers)); w.random.Float64() < due; due-- {
-			w.submit(r, Call{Shard: shard(), Write: w.random.IntN(2) == 0, Patience: Impatient}, func() {})
+			w.submit(r, Call{To: r.Map().Start(shard()), Write: w.random.IntN(2) == 0, Patience: Impatient}, func() {})
 		}
 	}
 }
@@ -203,7 +203,7 @@ func TestAClosedLoopIsSlowedAndNotRefused(t *testing.T) {
 	w.run(time.Second, w.openLoop(0.6*crowdCapacity, w.inCell(0)))
 	var next func(*Router)
 	next = func(r *Router) {
-		w.submit(r, Call{Shard: w.inCell(0)(), Write: w.random.IntN(2) == 0}, func() { next(r) })
+		w.submit(r, Call{To: r.Map().Start(w.inCell(0)()), Write: w.random.IntN(2) == 0}, func() { next(r) })
 	}
 	w.run(ms, func(r *Router) {
 		for range 150 { // one and a half seconds of work in all

@@ -76,7 +76,7 @@ func (r *Router) Ready() bool {
 		return r.routes.spec.ID != 0
 	}
 	for i := range r.fleet.cells {
-		c := &r.fleet.cells[i]
+		c := r.fleet.cells[i]
 		a := &c.ahead
 		greeting := (a.last != nil && a.awaited) || len(a.waiting) > 0
 		if (greeting && r.now.Mono-a.began < longestGreeting) || (!c.mapped && r.now.Mono-c.progressed < lostAfter) {

@@ -59,7 +59,7 @@ func (p *panel) tick() time.Duration { return max(p[0].tick, p[1].tick, p[2].tic
 
 // askPanel makes a first try.
 func (r *Router) askPanel(c *call, p panel) {
-	s := &r.routes.shards[c.Shard]
+	s := c.shard
 	if c.poll.carried {
 		q := c.pollFor(s, wire.WantValue, 0)
 		q.Poll.Also, q.Poll.AlsoLeads = [2]cluster.NodeID{p[1].ID, p[2].ID}, p[1].ID == s.leader

@@ -97,7 +97,7 @@ func (r *Router) raiseFence(c *call, add givenUp) {
 	if c.Fencing >= AwaitsOnly {
 		return
 	}
-	s := &r.routes.shards[c.Shard]
+	s := c.shard
 	if s.fence == nil {
 		s.fence = &fence{byTag: map[uint64]givenUp{}}
 	}
@@ -153,7 +153,7 @@ func (f *fence) before(c *call) (all givenUp) {
 
 // noteRefused takes in that a shard has refused a write. If it has failed for a whole hold, the reads that wait for a write fail too.
 func (r *Router) noteRefused(id cluster.ShardID, why obstacle) {
-	s := &r.routes.shards[id]
+	s := r.routes.shards[id]
 	if f := s.fence; f != nil && f.waiting.first != nil && why != parked && max(s.failingUntil[0], s.failingUntil[1]) > r.now.Mono && r.routes.conclusive(id, why) {
 		f.hopeless, f.obstacle = true, why
 		r.reviewSoon(id)
@@ -161,7 +161,7 @@ func (r *Router) noteRefused(id cluster.ShardID, why obstacle) {
 }
 
 func (r *Router) awaitFence(c *call) {
-	f := r.routes.shards[c.Shard].fence
+	f := c.shard.fence
 	c.obstacle, c.fence, c.fencedAt = fenced, f, r.now.Mono
 	f.waiting.push(placeLink, c)
 	r.reviewSoon(c.Shard)
@@ -176,7 +176,7 @@ func (r *Router) failForGood(c *call, why obstacle) {
 		r.fail(c, reason)
 	case left <= r.options.Hold: // or a herald would not last, and the write itself waits
 		done := c.Done
-		herald := r.open(Call{Shard: c.Shard, Tag: c.Tag, Ticket: c.Ticket, Within: left, Done: func(Result) { done(Result{Err: &Error{Outcome: ErrUnknown, Reason: reason, Blame: OnRequest}}) }})
+		herald := r.open(Call{Tag: c.Tag, Ticket: c.Ticket, Within: left, Done: func(Result) { done(Result{Err: &Error{Outcome: ErrUnknown, Reason: reason, Blame: OnRequest}}) }}, r.routes.owners.Range(c.Shard))
 		herald.herald, herald.awaits, c.Done = true, c.seq, func(Result) {}
 		r.fail(c, reason)
 		r.awaitFence(herald)
@@ -190,7 +190,7 @@ func (r *Router) noteEnd(c *call, succeeded bool) {
 			r.beEager(c.Shard)
 		}
 	}
-	f := r.routes.shards[c.Shard].fence
+	f := c.shard.fence
 	if f == nil {
 		return
 	}
@@ -219,7 +219,7 @@ func (r *Router) reviewFences() {
 
 // reviewFence lets through the calls that need wait no longer, and forgets the writes that are settled.
 func (r *Router) reviewFence(id cluster.ShardID) {
-	s := &r.routes.shards[id]
+	s := r.routes.shards[id]
 	f, wantsWrite := s.fence, false
 	hopeless := f.hopeless
 	f.due, f.hopeless = false, false
@@ -241,7 +241,7 @@ func (r *Router) reviewFence(id cluster.ShardID) {
 		c = next
 	}
 	if wantsWrite && f.emptyWrite == nil {
-		f.emptyWrite = r.open(emptyWrite(id))
+		f.emptyWrite = r.open(r.routes.emptyWrite(id), r.routes.owners.Range(id))
 		r.start(f.emptyWrite)
 	}
 	r.fencedTags -= len(f.byTag)
@@ -253,8 +253,8 @@ func (r *Router) reviewFence(id cluster.ShardID) {
 }
 
 // emptyWrite changes nothing, but brings its Floor into a shard's log.
-func emptyWrite(id cluster.ShardID) Call {
-	return Call{Shard: id, Write: true, Patience: Exempt, Done: func(Result) {}}
+func (d *directory) emptyWrite(id cluster.ShardID) Call {
+	return Call{To: d.owners.Start(id), Write: true, Patience: Exempt, Done: func(Result) {}}
 }
 
 func (c *call) empty() bool { return c.Write && len(c.Body) == 0 }

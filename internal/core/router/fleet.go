@@ -19,7 +19,7 @@ type fleet struct {
 	// connectsAhead is from the Options.
 	connectsAhead bool
 
-	cells           []cell
+	cells           []*cell
 	byID            map[cluster.NodeID]*peer
 	watched, silent []*peer
 	// attention is a clock that nearly stands still while the router is not

@@ -29,7 +29,6 @@ func (r *Router) timeFor(c *Call) time.Duration {
 }
 
 func (r *Router) noteHaste(c *call) {
-	c.hasty = true
 	at, _ := slices.BinarySearchFunc(r.hasty, c.expires+1, func(h hastyCall, t time.Duration) int { return cmp.Compare(h.expires, t) })
 	r.hasty = slices.Insert(r.hasty, at, hastyCall{c.seq, c.expires})
 }

@@ -65,7 +65,7 @@ func TestFencedVotersSettleNoRead(t *testing.T) {
 // Those that have not heard of it may be the only ones of their cell that a new gateway knows.
 func TestVotersThatOnlyTheAtlasFencesSettleNoRead(t *testing.T) {
 	w := pollWorld(t)
-	w.router.routes.takeAtlas(&w.router.fleet.cells[0], cluster.Atlas{{Fenced: []cluster.NodeID{w.machines[0].ID, w.machines[1].ID, w.machines[2].ID}}})
+	w.router.routes.takeAtlas(w.router.fleet.cells[0], cluster.Atlas{{Fenced: []cluster.NodeID{w.machines[0].ID, w.machines[1].ID, w.machines[2].ID}}})
 	w.run(5 * time.Second)
 	if server, _ := w.poll(); server != 0 {
 		t.Errorf("node %d served a read on the word of fenced voters", server)

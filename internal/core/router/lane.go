@@ -41,7 +41,7 @@ func (l *lane) join(c *call) {
 
 // hold makes a call wait, or fails it if waiting is known to be useless.
 func (r *Router) hold(c *call, why obstacle) {
-	s, kind := &r.routes.shards[c.Shard], c.kind()
+	s, kind := c.shard, c.kind()
 	if c.obstacle = why; c.eager {
 		r.fail(c, why.describe(c.Shard))
 		return
@@ -85,7 +85,7 @@ func (r *Router) failEarly(c *call) {
 // mayFailEarly reports whether a call may be refused before its hold is over. A fence's
 // write may not: it would only be made again, and the lane is what paces its attempts.
 func (r *Router) mayFailEarly(c *call) bool {
-	f := r.routes.shards[c.Shard].fence
+	f := c.shard.fence
 	return !c.mayApply() && (f == nil || f.emptyWrite != c)
 }
 
@@ -109,7 +109,7 @@ func (r *Router) schedule(l *lane) {
 func (r *Router) pollLanes() {
 	for len(r.lanes) > 0 && r.lanes[0].due <= r.now.Mono {
 		l := heap.Pop(&r.lanes).(*lane)
-		s := &r.routes.shards[l.shard]
+		s := r.routes.shards[l.shard]
 		l.polls++
 		// A leader that is cut off may have been replaced without knowing it.
 		var avoid *peer

@@ -33,9 +33,7 @@ func fade(sum float64, passed, life time.Duration) float64 {
 	return sum / (1 + float64(passed)/float64(life))
 }
 
-func (d *directory) cellOf(shard cluster.ShardID) *cell {
-	return &d.fleet.cells[d.owners.CellOf(shard)]
-}
+func (d *directory) cellOf(shard cluster.ShardID) *cell { return d.shards[shard].cell }
 
 // stampInterval spaces the stamps that go to one node.
 const stampInterval = time.Millisecond
@@ -67,7 +65,7 @@ func (fl *fleet) timeAnswers(p *peer, f *wire.Frame) {
 // noteTrip takes in a round trip to a node, and the number of gateways that the node has, if it said.
 func (fl *fleet) noteTrip(p *peer, trip time.Duration, gateways uint32) {
 	p.clock.check(trip)
-	c := &fl.cells[p.Cell]
+	c := fl.cells[p.Cell]
 	c.delays.asked = max(c.delays.asked, fl.now.Mono-trip-wire.StampUnit)
 	if gateways != 0 {
 		c.admission.share(len(c.peers), int(gateways), fl.now.Mono)

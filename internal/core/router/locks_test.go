@@ -18,7 +18,7 @@ func TestAWriteThatStaysLockedIsNotApplied(t *testing.T) {
 	write := w.submit(0, true)
 	w.run(DefaultHold)
 	write.want(t, ErrNotApplied, DefaultHold)
-	if s := &w.router.routes.shards[0]; write.took < DefaultHold/2 || s.failingUntil[1] != 0 || s.lanes[1] != nil {
+	if s := w.router.routes.shards[0]; write.took < DefaultHold/2 || s.failingUntil[1] != 0 || s.lanes[1] != nil {
 		t.Errorf("it took %v, and the shard is %+v", write.took, s)
 	}
 }

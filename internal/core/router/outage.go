@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
@@ -16,7 +17,7 @@ type outage struct {
 
 // noteOutage takes in that a call has failed on such a shard.
 func (r *Router) noteOutage(c *call) {
-	s, o := &r.routes.shards[c.Shard], outage{r.now.Mono, c.obstacle}
+	s, o := c.shard, outage{r.now.Mono, c.obstacle}
 	if c.obstacle.leaderless() {
 		s.outages = [2]outage{o, o}
 	} else if c.obstacle != locked { // which concerns only its keys
@@ -27,10 +28,13 @@ func (r *Router) noteOutage(c *call) {
 func (o obstacle) leaderless() bool { return o == noVoter || o == noLeader || o == silentLeader }
 
 // waitedOut returns an error if a new call's command has waited through an outage.
-func (r *Router) waitedOut(c *Call) error {
-	o := r.routes.shards[c.Shard].outages[codec.Flag(c.Write)]
-	if o.at == 0 || c.Waited == 0 || o.at < r.now.Mono-c.Waited {
+func (r *Router) waitedOut(c *Call, id cluster.ShardID) error {
+	if c.Waited == 0 {
 		return nil
 	}
-	return &Error{Outcome: ErrNotApplied, Reason: o.obstacle.describe(c.Shard) + ", as an earlier command has found", Blame: OnShard, Shard: c.Shard}
+	o := r.routes.shards[id].outages[codec.Flag(c.Write)]
+	if o.at == 0 || o.at < r.now.Mono-c.Waited {
+		return nil
+	}
+	return &Error{Outcome: ErrNotApplied, Reason: o.obstacle.describe(id) + ", as an earlier command has found", Blame: OnShard, Shard: id}
 }

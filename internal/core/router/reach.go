@@ -14,7 +14,7 @@ const lostAfter = 3 * time.Second
 // that did lately.
 func (r *Router) Reach() (lost []cluster.CellID, answering []cluster.Contact) {
 	for i := range r.fleet.cells {
-		c := &r.fleet.cells[i]
+		c := r.fleet.cells[i]
 		// Queries are counted as well as time, so that the router's own pause loses nothing.
 		if at := slices.IndexFunc(c.peers, func(p *peer) bool { return p.heard != 0 && r.now.Mono-p.heard < lostAfter && !p.silent }); at >= 0 {
 			answering = append(answering, c.peers[at].Contact())

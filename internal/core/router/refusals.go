@@ -39,7 +39,7 @@ func (d *directory) allRefused(s *shard) bool {
 
 // conclusive reports whether an obstacle is more than one voter's ignorance, or than a route from before a recovery.
 func (d *directory) conclusive(id cluster.ShardID, why obstacle) bool {
-	s := &d.shards[id]
+	s := d.shards[id]
 	if why.leaderless() && s.unchecked && d.cellOf(id).missed <= 1 {
 		return false
 	}

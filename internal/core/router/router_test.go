@@ -250,8 +250,7 @@ func TestOverloadCausesNoStorm(t *testing.T) {
 
 func TestLimits(t *testing.T) {
 	w := newWorld(t, 4)
-	w.submit(4, true).want(t, ErrNotApplied, 0)
-	w.submit(1<<32-1, true).want(t, ErrNotApplied, 0)
+	w.submitTo(cluster.AllHashes, true).want(t, ErrNotApplied, 0)
 	w.script(lost)
 	unknown := 0
 	w.step(func() {
@@ -361,7 +360,7 @@ func BenchmarkMapOf200000Shards(b *testing.B) {
 
 func TestLateNewsOfMachinesHidesNoneThatWasForgotten(t *testing.T) {
 	w := newWorld(t, 4)
-	c, newcomer := &w.router.fleet.cells[0], w.machines[5]
+	c, newcomer := w.router.fleet.cells[0], w.machines[5]
 	hear := func(from cluster.NodeID, reply wire.MapReply) {
 		reply.Spec, reply.Planner = w.spec, w.planner
 		w.router.routes.takeMap(from, &reply)

@@ -29,7 +29,7 @@ func (d *directory) learnFrom(sender *peer, reply *wire.Reply) {
 	if p := d.fleet.byID[reply.From]; p != nil && p.silent {
 		d.fleet.cells[p.Cell].relayed[p.ID]++
 	}
-	if route := reply.Route; route != nil && d.owners.Has(route.Shard) && route.Epoch > d.shards[route.Shard].epoch {
+	if route := reply.Route; route != nil && d.learnDepth(route.Shard, route.Depth) && route.Epoch > d.shards[route.Shard].epoch {
 		d.takeRoute(route)
 	}
 }
@@ -39,17 +39,17 @@ func (d *directory) learnFrom(sender *peer, reply *wire.Reply) {
 func (d *directory) takePlanned(routes []wire.Route) {
 	for i := range routes {
 		route := &routes[i]
-		if !d.owners.Has(route.Shard) {
+		if !d.learnDepth(route.Shard, route.Depth) {
 			continue
 		}
-		if s := &d.shards[route.Shard]; route.Epoch == 0 || route.Epoch >= s.epoch || d.allRefused(s) {
+		if s := d.shards[route.Shard]; route.Epoch == 0 || route.Epoch >= s.epoch || d.allRefused(s) {
 			d.takeRoute(route)
 		}
 	}
 }
 
 func (d *directory) takeRoute(route *wire.Route) {
-	s := &d.shards[route.Shard]
+	s := d.shards[route.Shard]
 	if len(route.Voters) > 0 {
 		was := s.voters
 		if clear(s.voters[copy(s.voters[:], route.Voters):]); s.voters != was {
@@ -69,7 +69,7 @@ func (d *directory) takeRoute(route *wire.Route) {
 // hurryMap has the next query ask for the route of a shard that holds a call. That query is brought
 // forward only if no voter is left to ask, since any of them knows more than the planner, and only once.
 func (d *directory) hurryMap(id cluster.ShardID) {
-	s, c := &d.shards[id], d.cellOf(id)
+	s, c := d.shards[id], d.cellOf(id)
 	if s.heldAt == 0 {
 		if len(c.held) == wire.MaxRoutesWanted {
 			return
@@ -87,7 +87,7 @@ func (d *directory) hurryMap(id cluster.ShardID) {
 // takeHeld returns the shards that have held a call since the last query, and served none after that.
 func (d *directory) takeHeld(c *cell) []cluster.ShardID {
 	c.named = slices.DeleteFunc(c.held, func(id cluster.ShardID) bool {
-		s := &d.shards[id]
+		s := d.shards[id]
 		served := s.served[0] >= s.heldAt // any success counts as a read's
 		s.heldAt = 0
 		return served

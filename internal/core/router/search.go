@@ -12,7 +12,7 @@ import (
 
 // search returns the next machine to ask for a shard, or nil if the route is the better guide.
 func (d *directory) search(id cluster.ShardID, voterAnswers bool) *peer {
-	s, c := &d.shards[id], &d.fleet.cells[d.owners.CellOf(id)]
+	s, c := d.shards[id], d.cellOf(id)
 	if voterAnswers && int(s.leaderless) < len(s.voters) {
 		return nil
 	}

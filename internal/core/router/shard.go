@@ -9,6 +9,7 @@ import (
 
 // shard is what the router knows of one shard.
 type shard struct {
+	cell *cell
 	// leader is the best opinion so far, or zero. It was given in term.
 	leader cluster.NodeID
 	term   uint64

@@ -47,7 +47,7 @@ func (r *Router) check(p *peer) {
 // investigate gathers what a verdict on a quiet node needs. While no later question has been answered,
 // all nodes are about as quiet, and pings to each would only lengthen the queue that they are in.
 func (r *Router) investigate(p *peer) {
-	c, quiet, pingAfter := &r.fleet.cells[p.Cell], r.fleet.quiet(p), r.fleet.pingAfter(p)
+	c, quiet, pingAfter := r.fleet.cells[p.Cell], r.fleet.quiet(p), r.fleet.pingAfter(p)
 	overtaken := c.delays.asked > r.now.Mono-quiet
 	switch {
 	case p.challenged == 0 && (overtaken || quiet >= mostSuspicionTimeout/2):
@@ -74,7 +74,7 @@ func (r *Router) moveCalls(p *peer) {
 	for c := p.calls.first; c != nil; {
 		next := c.links[placeLink].next
 		if len(c.Body) < wire.LargeBytes || r.fleet.quiet(p) >= mostSuspicionTimeout {
-			c.casualties.note(p, &r.routes.shards[c.Shard], r.fleet.silentAfter(p))
+			c.casualties.note(p, c.shard, r.fleet.silentAfter(p))
 			c.abandon()
 			r.sendOrWait(c)
 		} else {
@@ -87,7 +87,7 @@ func (r *Router) moveCalls(p *peer) {
 // sendOrWait moves a call off a silent node. The first of each lane goes to
 // another voter at the next poll, and the rest wait for what it learns.
 func (r *Router) sendOrWait(c *call) {
-	switch leader := r.fleet.byID[r.routes.shards[c.Shard].leader]; {
+	switch leader := r.fleet.byID[c.shard.leader]; {
 	case c.givenUp:
 		r.fail(c, callerLeft)
 	case leader != nil && r.fleet.answers(leader):
@@ -102,14 +102,14 @@ func (r *Router) sendOrWait(c *call) {
 // cell's suspicion timeout and the gateway's run side by side.
 func (r *Router) probeStandIns(quiet *peer) {
 	for c := quiet.calls.first; c != nil; c = c.links[placeLink].next {
-		s := &r.routes.shards[c.Shard]
+		s := c.shard
 		for range s.voters {
 			if id := s.voters[s.turn]; id == quiet.ID || id == 0 {
 				s.nextTurn()
 			}
 		}
 		if p := r.fleet.byID[s.voters[s.turn]]; p != nil {
-			if !quiet.reported && !p.silent && len(c.Body) < wire.LargeBytes && r.fleet.mayReact(&r.fleet.cells[p.Cell], useful) {
+			if !quiet.reported && !p.silent && len(c.Body) < wire.LargeBytes && r.fleet.mayReact(r.fleet.cells[p.Cell], useful) {
 				quiet.reported = true
 				r.out.Control(p.Contact(), &wire.Ping{Suspect: quiet.ID, Sent: r.now.Mono})
 			}

@@ -91,14 +91,14 @@ func (r *Router) stamp(c *call, p *peer, q *wire.Request) {
 	if c.empty() || c.Fencing == Unfenced {
 		return
 	}
-	s := &r.routes.shards[c.Shard]
+	s := c.shard
 	now := r.routes.shardTime(s, p)
 	if q.Sent, q.TagGroup, c.stamped = now, wire.TagGroup(c.Tag), now; c.Fencing == AwaitsOnly {
 		return
 	}
 	leeway := leastLeeway
 	if c.bulky { // in a busy cell most are late, and sending them back would fill its links
-		leeway = max(bulkyLeeway, r.routes.cellOf(c.Shard).typical.Late()/2)
+		leeway = max(bulkyLeeway, c.shard.cell.typical.Late()/2)
 	}
 	leeway += time.Duration(len(c.Body)>>10) * leewayPerKiB
 	q.Leeway = cluster.Millis(0).Add(leeway + c.leeway)

@@ -128,9 +128,13 @@ func (w *world) step(do func()) {
 }
 
 func (w *world) submit(shard cluster.ShardID, write bool) *ended {
+	return w.submitTo(cluster.Point(w.spec.Hashes(shard, w.spec.BornAt(shard)).First), write)
+}
+
+func (w *world) submitTo(to cluster.HashRange, write bool) *ended {
 	e, start := &ended{}, w.now
 	w.step(func() {
-		w.router.Submit(Call{Shard: shard, Write: write, AtLeader: true, Body: []byte("body"), Done: func(r Result) {
+		w.router.Submit(Call{To: to, Write: write, AtLeader: true, Body: []byte("body"), Done: func(r Result) {
 			if e.done {
 				w.t.Error("Done was called twice")
 			}

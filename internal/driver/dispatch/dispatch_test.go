@@ -77,7 +77,7 @@ func TestEachCallerGetsItsOwnReply(t *testing.T) {
 			results := make(chan router.Result, 1)
 			for i := range 200 {
 				body := fmt.Append(nil, caller, i)
-				d.Submit(router.Call{Shard: cluster.ShardID(i), Write: i%2 == 0, Body: body, Done: func(r router.Result) { results <- r }})
+				d.Submit(router.Call{To: d.Map().Start(cluster.ShardID(i)), Write: i%2 == 0, Body: body, Done: func(r router.Result) { results <- r }})
 				if r := <-results; r.Err != nil || !bytes.Equal(r.Body, body) {
 					t.Errorf("sent %q, got %q, %v", body, r.Body, r.Err)
 				}
@@ -150,7 +150,7 @@ func BenchmarkCalls(b *testing.B) {
 					errs := make(chan error, 1)
 					done := func(r router.Result) { errs <- r.Err }
 					for started.Add(1) <= int64(b.N) {
-						d.Submit(router.Call{Shard: rand.N[cluster.ShardID](shards), Write: true, Body: body, Done: done})
+						d.Submit(router.Call{To: d.Map().Start(rand.N[cluster.ShardID](shards)), Write: true, Body: body, Done: done})
 						if err := <-errs; err != nil {
 							b.Error(err)
 						}

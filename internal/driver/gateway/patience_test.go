@@ -26,7 +26,7 @@ func newOutage(lasts time.Duration, blame router.Blame) *outage {
 	o.Intercept = func(call router.Call, apply applyFunc) router.Result {
 		if time.Now().Before(ends) {
 			o.failed.Add(1)
-			return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "away", Blame: blame, Shard: call.Shard}}
+			return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "away", Blame: blame, Shard: o.ShardOf(call)}}
 		}
 		return apply()
 	}
@@ -201,7 +201,7 @@ func TestAReadDoesNotWaitBehindThoseThatFailForAnotherReason(t *testing.T) {
 				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Blame: router.OnShard}}
 			} else if mentions(call, "elsewhere") {
 				time.Sleep(router.DefaultHold)
-				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Blame: router.OnShard, Shard: call.Shard}}
+				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Blame: router.OnShard, Shard: backend.ShardOf(call)}}
 			}
 			return apply()
 		}

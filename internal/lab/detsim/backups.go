@@ -97,7 +97,7 @@ func (w *world) tellOfCut(shard cluster.ShardID, kind wire.StepKind, cut wire.Cu
 		}
 		g, answered := pick(w, w.gateways...), false
 		g.process.post(func() {
-			g.router.Submit(router.Call{Shard: shard, Write: true, Body: (&wire.Step{Kind: kind, Cut: cut}).Append(nil), Done: func(r router.Result) {
+			g.router.Submit(router.Call{To: w.owners.Start(shard), Write: true, Body: (&wire.Step{Kind: kind, Cut: cut}).Append(nil), Done: func(r router.Result) {
 				if answered = true; wire.DecodeStepReply(r.Body).Outcome == wire.StepDone {
 					index = r.Index
 				}

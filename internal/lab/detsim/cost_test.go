@@ -130,7 +130,7 @@ func (s *shop) call(g *gateway, key int, write bool) {
 		words = []string{"SET", words[1], shopValue}
 		writes.pending++
 	}
-	call := router.Call{Shard: s.shardOf(key), Write: write, AtLeader: s.atLeader, Tag: cluster.Hash([]byte(words[1])), Body: command.Body(words)}
+	call := router.Call{Write: write, AtLeader: s.atLeader, Tag: cluster.Hash([]byte(words[1])), Body: command.Body(words)}
 	call.Done = func(r router.Result) {
 		switch s.operations++; {
 		case r.Err != nil:

@@ -124,7 +124,7 @@ func (c *crossCall) request(g *group) txn.Request {
 
 // watchCall returns the router's call for a WATCH of one key.
 func (g *group) watchCall(key string, done func(router.Result)) router.Call {
-	return router.Call{Shard: g.shardOf(key), Write: true, Tag: cluster.Hash([]byte(key)), Body: command.Body(g.db.In(command.Words("_watch", key))), Done: done}
+	return router.Call{Write: true, Tag: cluster.Hash([]byte(key)), Body: command.Body(g.db.In(command.Words("_watch", key))), Done: done}
 }
 
 func callOf(how wrapping, commands ...[]string) *crossCall {

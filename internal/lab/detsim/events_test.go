@@ -29,7 +29,7 @@ func (s *depot) startEvents() *timeouts {
 		done, g := false, s.gateways[0]
 		body := command.Body(command.Words("_notify", fmt.Sprint(uint16(kinds)), fmt.Sprintf("(exchange %d)", shard)))
 		if !s.await(time.Minute, func() bool {
-			coordinated{g.router, g.process}.Submit(router.Call{Shard: shard, Write: true, Body: body, Done: func(r router.Result) { done = done || string(r.Body) == resp.OK }})
+			coordinated{g.router, g.process}.Submit(router.Call{To: g.router.Map().Start(shard), Write: true, Body: body, Done: func(r router.Result) { done = done || string(r.Body) == resp.OK }})
 			s.pass(100 * time.Millisecond)
 			return done
 		}) {

@@ -158,7 +158,7 @@ func (w *world) sendWrite(shard cluster.ShardID, db command.DB, commands [][]str
 		body = command.Append(body, db.In(command.Words(words...))...)
 	}
 	g.process.post(func() {
-		g.router.Submit(router.Call{Shard: shard, Write: true, Body: body, Done: func(r router.Result) {
+		g.router.Submit(router.Call{To: w.owners.Start(shard), Write: true, Body: body, Done: func(r router.Result) {
 			if r.Err != nil {
 				then(resp.Value{}, r.Err)
 			} else {

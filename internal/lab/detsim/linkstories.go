@@ -77,7 +77,7 @@ func (s *stage) carryAt(rate int) {
 		start := s.now
 		crossings += c.crossings
 		s.near.process.post(func() {
-			s.near.router.Submit(router.Call{Shard: s.shard, Write: c.write, Body: command.Body(c.words), Done: func(r router.Result) { result = &r }})
+			s.near.router.Submit(router.Call{To: s.owners.Start(s.shard), Write: c.write, Body: command.Body(c.words), Done: func(r router.Result) { result = &r }})
 		})
 		for result == nil {
 			s.useAnotherShard()

@@ -24,7 +24,7 @@ func TestAKeyOfAnotherShardIsRefusedWholeAndAtOnce(t *testing.T) {
 		call := func(write bool, commands ...[]string) (result router.Result) {
 			done := false
 			g.process.post(func() {
-				g.router.Submit(router.Call{Shard: shard, Write: write, Body: command.Body(commands...), Done: func(r router.Result) { result, done = r, true }})
+				g.router.Submit(router.Call{To: w.owners.Start(shard), Write: write, Body: command.Body(commands...), Done: func(r router.Result) { result, done = r, true }})
 			})
 			if !w.await(hold/2, func() bool { return done }) {
 				t.Fatalf("%q is held", commands)

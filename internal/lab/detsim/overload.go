@@ -45,7 +45,7 @@ func (b *ballast) send(then func(), words ...string) {
 	b.running++
 	began := b.now
 	b.far.process.post(func() {
-		b.far.router.Submit(router.Call{Shard: b.shard, Write: true, Body: command.Body(words), Done: func(r router.Result) {
+		b.far.router.Submit(router.Call{To: b.far.router.Map().Start(b.shard), Write: true, Body: command.Body(words), Done: func(r router.Result) {
 			if b.running--; b.failure == nil {
 				b.failure = r.Err
 			}

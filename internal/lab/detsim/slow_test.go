@@ -63,7 +63,7 @@ func (l *load) send() {
 		words, kind = []string{"SET", name, cmp.Or(l.value, "v")}, 1
 	}
 	g, start, hash := pick(l.world, l.gateways...), l.now, cluster.Hash([]byte(name))
-	call := router.Call{Shard: l.owners.ShardOf(hash), Write: kind == 1, Tag: hash, Body: command.Body(words), Done: func(r router.Result) {
+	call := router.Call{Write: kind == 1, Tag: hash, Body: command.Body(words), Done: func(r router.Result) {
 		if l.waits[kind] = append(l.waits[kind], l.now-start); r.Err != nil {
 			fail("a call failed", "%v: %v", words, r.Err)
 		}
@@ -357,7 +357,7 @@ func TestAMachineThatAHotKeyOverloadsIsNotSlow(t *testing.T) {
 				victim.slow, victim.overworked = starvedCPU, true
 			}
 			g.process.post(func() {
-				g.router.Submit(router.Call{Shard: shard, Write: true, Tag: hash, Body: body, Done: func(router.Result) {}})
+				g.router.Submit(router.Call{Write: true, Tag: hash, Body: body, Done: func(router.Result) {}})
 			})
 			if l.pass(2 * time.Millisecond); victim.saysSlow() {
 				t.Fatal("it passes its hot shard on")

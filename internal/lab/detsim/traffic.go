@@ -164,7 +164,7 @@ func (w *world) submit(g *gateway, k *key, c request, then func()) *operation {
 	g.pending = append(g.pending, op)
 	w.tracef(&g.host, k.shard, "calls %v", c.words(k.name))
 	g.process.post(func() {
-		g.router.Submit(router.Call{Shard: k.shard, Write: c.writes(), Tag: cluster.Hash([]byte(k.name)), Ticket: &op.ticket, Body: c.body(k.name), Done: func(r router.Result) {
+		g.router.Submit(router.Call{Write: c.writes(), Tag: cluster.Hash([]byte(k.name)), Ticket: &op.ticket, Body: c.body(k.name), Done: func(r router.Result) {
 			w.complete(g, op, r)
 		}})
 	})

@@ -97,14 +97,14 @@ func restoreFrom(ctx context.Context, from Storage, to Cluster, existing Existin
 
 func do(t *testing.T, c Cluster, words ...string) resp.Value {
 	t.Helper()
-	v, err := ask(t.Context(), c, c.Map().ShardOf(cluster.Hash([]byte(words[1]))), words[0] == "set", command.Words(words...))
+	v, err := ask(t.Context(), c, cluster.Point(cluster.Hash([]byte(words[1]))), words[0] == "set", command.Words(words...))
 	must(t, err)
 	return v
 }
 
 func countKeys(t *testing.T, c Cluster) (keys int64) {
 	for shard := range cluster.ShardID(c.Spec().Shards) {
-		v, err := ask(t.Context(), c, shard, false, command.Words("_count"))
+		v, err := ask(t.Context(), c, c.Map().Start(shard), false, command.Words("_count"))
 		must(t, err)
 		keys += v.Int
 	}
@@ -195,7 +195,7 @@ func TestKeysAppearWholeDespiteLostReplies(t *testing.T) {
 					result = router.Result{Err: router.ErrUnknown}
 				}
 			}
-			v, err := ask(t.Context(), inner, inner.Map().ShardOf(cluster.Hash([]byte("big"))), false, command.Words("hlen", "big"))
+			v, err := ask(t.Context(), inner, cluster.Point(cluster.Hash([]byte("big"))), false, command.Words("hlen", "big"))
 			if err != nil || (v.Int != 0 && v.Int != 3000) {
 				t.Errorf("a reader saw %d fields: %v", v.Int, err)
 			}
@@ -251,7 +251,7 @@ func TestRestoreGivesUpOnAShardThatStaysDown(t *testing.T) {
 	m := sample(t, dir, "b")
 	target := commandtest.NewCluster(3)
 	target.Intercept = func(call router.Call, apply func() router.Result) router.Result {
-		if call.Shard == 1 {
+		if target.ShardOf(call) == 1 {
 			return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "no leader"}}
 		}
 		return apply()
@@ -290,7 +290,7 @@ func TestEveryKindOfEntrySurvivesAFile(t *testing.T) {
 		"1 hpexpiretime k fields 1 f": "*[4000000000000]", "2 smembers k": `*[$"m"]`, "2 pexpiretime k": "5000000000000",
 		"3 zscore k m": `$"-2.5"`, "15 lrange k 0 -1": `*[$"a" $"b" $"c"]`, "0 exists k": "0",
 	} {
-		got, err := ask(t.Context(), to, to.Map().ShardOf(cluster.Hash(name)), false, command.Words(strings.Fields("_in "+words)...))
+		got, err := ask(t.Context(), to, cluster.Point(cluster.Hash(name)), false, command.Words(strings.Fields("_in "+words)...))
 		if err != nil || got.String() != want {
 			t.Errorf("in database %s: got %v, %v", words, got, err)
 		}

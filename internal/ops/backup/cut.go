@@ -93,7 +93,7 @@ func (r *reader) step(ctx context.Context, shard cluster.ShardID, write bool, s 
 			return wire.StepReply{}, 0, err
 		}
 	}
-	result := call(ctx, r.cluster, shard, write, s.Append(nil))
+	result := call(ctx, r.cluster, r.cluster.Map().Range(shard).HashRange, write, s.Append(nil))
 	return wire.DecodeStepReply(result.Body), result.Index, result.Err
 }
 

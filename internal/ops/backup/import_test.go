@@ -102,7 +102,7 @@ func TestPayloadsPassBothWays(t *testing.T) {
 			server, target := rdbtest.Start(t, program, ""), commandtest.NewCluster(1)
 			server.Fill()
 			run := func(words ...string) (string, error) {
-				v, err := ask(t.Context(), target, 0, words[0] == "restore", command.Words(words...))
+				v, err := ask(t.Context(), target, target.Map().Start(0), words[0] == "restore", command.Words(words...))
 				return string(v.Text), err
 			}
 			for _, key := range server.Do("keys", "*").([]any) {
@@ -245,7 +245,7 @@ func TestServersLoadAnExportOfExtremeValues(t *testing.T) {
 		"hset h a 1 b 2 c 3", "hpexpireat h " + last + " fields 1 a", "hpexpire h 1000000 fields 1 b",
 		"set s v pxat " + last, "zadd z -inf a inf b 5e-324 c", "hset brief a 1 b 2", "hpexpire brief 1 fields 2 a b",
 	} {
-		_, err := ask(t.Context(), source, 0, true, command.Words(strings.Fields(words)...))
+		_, err := ask(t.Context(), source, source.Map().Start(0), true, command.Words(strings.Fields(words)...))
 		must(t, err)
 	}
 	for _, program := range rdbtest.Programs() {

@@ -219,12 +219,12 @@ func (p pacer) wait(ctx context.Context, bytes int) error {
 }
 
 // call sends a shard's leader one request, and waits for the result.
-func call(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, body []byte) router.Result {
+func call(ctx context.Context, c Cluster, to cluster.HashRange, write bool, body []byte) router.Result {
 	if err := ctx.Err(); err != nil {
 		return router.Result{Err: err}
 	}
 	done := make(chan router.Result, 1)
-	c.Submit(router.Call{Shard: shard, Write: write, AtLeader: true, Body: body, Done: func(r router.Result) { done <- r }})
+	c.Submit(router.Call{To: to, Write: write, AtLeader: true, Body: body, Done: func(r router.Result) { done <- r }})
 	select {
 	case <-ctx.Done():
 		return router.Result{Err: ctx.Err()}
@@ -234,8 +234,8 @@ func call(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, bod
 }
 
 // ask runs one command on a shard.
-func ask(ctx context.Context, c Cluster, shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-	result := call(ctx, c, shard, write, command.Body(args))
+func ask(ctx context.Context, c Cluster, to cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+	result := call(ctx, c, to, write, command.Body(args))
 	if result.Err != nil {
 		return resp.Value{}, result.Err
 	}

@@ -44,7 +44,7 @@ func writeRDB(t *testing.T, entries []command.Entry) string {
 }
 
 func keyspaceOf(t *testing.T, c Cluster) command.Keyspace {
-	return command.Keyspace{Map: c.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	return command.Keyspace{Map: c.Map, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 		return ask(t.Context(), c, shard, write, args)
 	}}
 }
@@ -77,7 +77,7 @@ func TestImportResumesOnlyIfItsKeysAreStillThere(t *testing.T) {
 		"nothing":  {func(command.Keyspace) error { return nil }, Refuse, true},
 		"FLUSHALL": {command.Keyspace.Flush, Keep, false},
 		"DEL": {func(k command.Keyspace) error {
-			_, err := k.Ask(k.Map.ShardOf(cluster.Hash([]byte("key5"))), true, command.DB(7).In(command.Words("del", "key5")))
+			_, err := k.Ask(cluster.Point(cluster.Hash([]byte("key5"))), true, command.DB(7).In(command.Words("del", "key5")))
 			return err
 		}, Keep, false},
 	} {

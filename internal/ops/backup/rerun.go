@@ -201,7 +201,7 @@ func (r *restore) writeNote(ctx context.Context, text string) error {
 // seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
 func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
 	return r.do(ctx, func(k command.Keyspace) error {
-		era, err := k.Seal(shard)
+		era, err := k.Seal(r.to.Map().Range(shard).HashRange)
 		if err != nil {
 			return err
 		}
@@ -260,7 +260,7 @@ func (r *restore) split(ctx context.Context, shard cluster.ShardID, items []item
 	}
 	if !known && (r.resumed || r.again) && err == nil {
 		err = r.do(ctx, func(k command.Keyspace) (err error) {
-			s.earlier, err = k.MarkOf(shard, s.Stream)
+			s.earlier, err = k.MarkOf(r.to.Map().Range(shard).HashRange, s.Stream)
 			return err
 		})
 		if !r.resumed { // which would offer those keys again
@@ -306,7 +306,7 @@ func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate com
 		}
 	}
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		fate, err = k.FateOf(s.shard, s.Stream, lasting)
+		fate, err = k.FateOf(r.to.Map().Range(s.shard).HashRange, s.Stream, lasting)
 		return err
 	})
 	return fate, err

@@ -66,7 +66,7 @@ func meddled(c Cluster, n int, meddle func() error) Cluster {
 
 func write(t *testing.T, c Cluster, words ...string) {
 	t.Helper()
-	if _, err := ask(t.Context(), c, c.Map().ShardOf(cluster.Hash([]byte(words[1]))), true, command.Words(words...)); err != nil {
+	if _, err := ask(t.Context(), c, cluster.Point(cluster.Hash([]byte(words[1]))), true, command.Words(words...)); err != nil {
 		t.Error(err)
 	}
 }
@@ -268,7 +268,7 @@ func TestNoStepOfAFlushGoesUnnoticed(t *testing.T) {
 		for shard := range cluster.ShardID(3) {
 			target := commandtest.NewCluster(3)
 			err := run(t.Context(), meddled(target, 7, func() error {
-				_, err := ask(t.Context(), target, shard, true, command.Words("_flush", "", "all"))
+				_, err := ask(t.Context(), target, target.Map().Start(shard), true, command.Words("_flush", "", "all"))
 				return err
 			}), Keep, Options{})
 			if keys := countKeys(t, target); err == nil && keys != 4000 {
@@ -285,7 +285,7 @@ func TestAFlushThatIsCutShortFailsAJob(t *testing.T) {
 		wantError(t, jobOf(numbered("key", 100))(t.Context(), meddled(target, 50, func() error {
 			var asked atomic.Bool
 			k := keyspaceOf(t, target)
-			cut := command.Keyspace{Map: k.Map, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+			cut := command.Keyspace{Map: k.Map, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 				if asked.Swap(true) {
 					return resp.Value{}, context.Canceled
 				}

@@ -178,7 +178,7 @@ func (r *restore) takes(e *command.Entry) bool {
 
 // do runs a step that is safe to repeat, until it gets an answer.
 func (r *restore) do(ctx context.Context, step func(command.Keyspace) error) error {
-	keyspace := command.Keyspace{Map: r.to.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	keyspace := command.Keyspace{Map: r.to.Map, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 		if write {
 			if err := r.pace(ctx, command.EncodedLen(args)); err != nil {
 				return resp.Value{}, err
@@ -278,7 +278,7 @@ func (r *restore) send(ctx context.Context, s *stream, items []item) error {
 	}
 	var t command.Tally
 	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		t, err = k.Restore(s.shard, entriesOf(items), load)
+		t, err = k.Restore(r.to.Map().Range(s.shard).HashRange, entriesOf(items), load)
 		return err
 	})
 	switch _, refused := errors.AsType[resp.Error](err); {

@@ -140,7 +140,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	position, err := r.position(ctx, shard)
 	var lead resp.Value
 	if err == nil && !stateOnly && r.cluster.Format() >= cluster.Format6 {
-		lead, err = ask(ctx, r.cluster, shard, false, command.LeadArgs())
+		lead, err = ask(ctx, r.cluster, r.cluster.Map().Start(shard), false, command.LeadArgs())
 	}
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func TestAnEntryThatWasHandedBackInRedisCanBeClaimedAfterAnImport(t *testing.T) 
 		server.Do("xnack", "jobs", "g", "fail", "ids", 1, "1-1")
 		_, _, err := importFile(t, server.Save(), target, nil, Refuse, testOptions)
 		must(t, err)
-		v, _ := ask(t.Context(), target, 0, true, command.Words(strings.Fields("xautoclaim jobs g bob 3600000 0 justid")...))
+		v, _ := ask(t.Context(), target, target.Map().Start(0), true, command.Words(strings.Fields("xautoclaim jobs g bob 3600000 0 justid")...))
 		if got := strings.ReplaceAll(v.String(), `"`, ""); got != "*[$0-0 *[$1-1] *[]]" {
 			t.Errorf("got %s", got)
 		}

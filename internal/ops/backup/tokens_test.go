@@ -33,7 +33,7 @@ func TestARestoreBringsTokensBackOnlyWithAllKeys(t *testing.T) {
 		o.Match = c.match
 		tally, err := m.Restore(t.Context(), Dir(dir), to, Refuse, o)
 		must(t, err)
-		v, err := ask(t.Context(), to, to.Map().ShardOf(cluster.Hash([]byte("n"))), true, order)
+		v, err := ask(t.Context(), to, cluster.Point(cluster.Hash([]byte("n"))), true, order)
 		if err != nil || v.Int != c.want || tally.Written != 1 {
 			t.Errorf("matching %q: %+v, and the repeat got %v, %v", c.match, tally, v, err)
 		}

@@ -84,7 +84,7 @@ func (k Keyspace) Subscribers(kind TopicKind, channels Args) ([]int64, error) {
 	counts := make([]int64, len(channels))
 	return counts, inParallel(len(channels), func(i int) error {
 		tag := exchangeOf(channels[i])[0]
-		v, err := k.Ask(k.Map.ShardOf(cluster.Hash(tag)), false, Args{[]byte("_audience"), tag, {byte(kind)}, channels[i]})
+		v, err := k.Ask(cluster.Point(cluster.Hash(tag)), false, Args{[]byte("_audience"), tag, {byte(kind)}, channels[i]})
 		counts[i] = v.Int
 		return err
 	})
@@ -97,7 +97,7 @@ func (k Keyspace) Topics(kind TopicKind, pattern []byte) (Args, error) {
 		found = found[:1]
 	}
 	err := inParallel(len(found), func(i int) error {
-		v, err := k.Ask(k.Map.ShardOf(cluster.Hash(exchangeTags[i])), false, Args{[]byte("_topics"), exchangeTags[i], {byte(kind)}, pattern})
+		v, err := k.Ask(cluster.Point(cluster.Hash(exchangeTags[i])), false, Args{[]byte("_topics"), exchangeTags[i], {byte(kind)}, pattern})
 		for _, name := range v.Items {
 			found[i] = append(found[i], name.Text)
 		}

@@ -39,7 +39,7 @@ func (s *shard) fillWith(family, key string, n int) {
 }
 
 func (s *shard) texts(words ...string) (texts []string) {
-	v, err := s.ask(0, true, command.Words(words...))
+	v, err := s.ask(cluster.AllHashes, true, command.Words(words...))
 	if err != nil {
 		s.t.Fatal(words[0], err)
 	}
@@ -286,7 +286,7 @@ func TestARestoreInPiecesCanRepeatItsLastCall(t *testing.T) {
 		want = append(want, nth(i))
 		piece := []command.Entry{{Kind: command.ListEntry, Name: []byte("l"), Values: command.Words(nth(i)), Offset: i, More: i < 3}}
 		for range 2 {
-			if _, err := s.keyspace().Restore(0, piece, command.Load{Overwrite: true}); err != nil {
+			if _, err := s.keyspace().Restore(cluster.AllHashes, piece, command.Load{Overwrite: true}); err != nil {
 				t.Fatal(err)
 			}
 			s.expect(strconv.Itoa(i/3), "exists", "l")
@@ -296,7 +296,7 @@ func TestARestoreInPiecesCanRepeatItsLastCall(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 	gap := []command.Entry{{Kind: command.SetEntry, Name: []byte("s"), Values: command.Words("m"), Offset: 1}}
-	if _, err := s.keyspace().Restore(0, gap, command.Load{Overwrite: true}); err == nil || s.do("exists", "s") != "0" {
+	if _, err := s.keyspace().Restore(cluster.AllHashes, gap, command.Load{Overwrite: true}); err == nil || s.do("exists", "s") != "0" {
 		t.Errorf("a key without its first entry: %v", err)
 	}
 }

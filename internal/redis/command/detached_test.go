@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -38,7 +39,7 @@ func (s *shard) sweepOnce(limit int) {
 // scanAll follows a scan's cursor to its end, and returns the names in order.
 func (s *shard) scanAll(verb, key, namesOnly string) (names []string) {
 	for cursor := "0"; ; {
-		v, err := s.ask(0, false, command.Words(verb, key, cursor, "count", "1000", namesOnly))
+		v, err := s.ask(cluster.AllHashes, false, command.Words(verb, key, cursor, "count", "1000", namesOnly))
 		if err != nil {
 			s.t.Fatal(err)
 		}

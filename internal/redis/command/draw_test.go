@@ -17,7 +17,7 @@ import (
 // scanOrder returns the members of "k" as a scan gives them.
 func (s *shard) scanOrder(scan ...string) (names []string) {
 	for cursor := "0"; cursor != "0" || names == nil; {
-		v, _ := s.ask(0, false, command.Words(slices.Concat(scan[:1], []string{"k", cursor, "count", "1000"}, scan[1:])...))
+		v, _ := s.ask(cluster.AllHashes, false, command.Words(slices.Concat(scan[:1], []string{"k", cursor, "count", "1000"}, scan[1:])...))
 		cursor = string(v.Items[0].Text)
 		for _, name := range v.Items[1].Items {
 			names = append(names, string(name.Text))
@@ -110,12 +110,12 @@ func TestDeletedRowsCountAsWorkAndAreNotReadAgain(t *testing.T) {
 
 func TestRandomKeyIsFairHoweverKeysAreSpread(t *testing.T) {
 	c := commandtest.NewCluster(4)
-	k := command.Keyspace{Map: c.Map(), DB: 1}
-	k.Ask = func(id cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		return command.Reply(c.Shard(id).Evaluate(1e12, write, command.Body(args)))
+	k := command.Keyspace{Map: c.Map, DB: 1}
+	k.Ask = func(id cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+		return command.Reply(c.Shard(c.Map().ShardOf(id.First)).Evaluate(1e12, write, command.Body(args)))
 	}
 	do := func(db command.DB, words ...string) {
-		_, _ = k.Ask(c.Map().ShardOf(cluster.Hash([]byte(words[1]))), true, db.In(command.Words(words...)))
+		_, _ = k.Ask(cluster.Point(cluster.Hash([]byte(words[1]))), true, db.In(command.Words(words...)))
 	}
 	listed := func() (names []string) {
 		keys, _ := k.Keys([]byte("*"))

@@ -28,7 +28,7 @@ type shard struct {
 
 func newShard(t testing.TB) *shard { return &shard{commandtest.NewShard(cluster.AllHashes), t, 1e12} }
 
-func (s *shard) ask(_ cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+func (s *shard) ask(_ cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 	return command.Reply(s.Evaluate(s.now, write, command.Body(args)))
 }
 
@@ -39,10 +39,10 @@ func (s *shard) watch(key string) ([]byte, error) {
 	return tokens[0], err
 }
 
-func (s *shard) keyspace() command.Keyspace { return command.Keyspace{Map: oneShard.Map(), Ask: s.ask} }
+func (s *shard) keyspace() command.Keyspace { return command.Keyspace{Map: oneShard.Map, Ask: s.ask} }
 
 func (s *shard) do(words ...string) string {
-	v, _ := s.ask(0, true, command.Words(words...))
+	v, _ := s.ask(cluster.AllHashes, true, command.Words(words...))
 	return strings.ReplaceAll(v.String(), `"`, "")
 }
 
@@ -177,7 +177,7 @@ func TestHScanPagesThroughALargeHash(t *testing.T) {
 	s.fill("h", 1000)
 	seen, pages := map[string]int{}, 0
 	for cursor := "0"; cursor != "0" || pages == 0; pages++ {
-		v, _ := s.ask(0, false, command.Words("hscan", "h", cursor, "novalues"))
+		v, _ := s.ask(cluster.AllHashes, false, command.Words("hscan", "h", cursor, "novalues"))
 		cursor = string(v.Items[0].Text)
 		for _, field := range v.Items[1].Items {
 			if seen[string(field.Text)]++; seen[string(field.Text)] > 1 {

@@ -75,26 +75,28 @@ func (k EventKinds) String() string {
 
 // EventKinds returns the setting, as the shard has it that gets it last.
 func (k Keyspace) EventKinds() (EventKinds, error) {
-	v, err := k.Ask(k.Map.ShardOf(0), false, Words("_notifying"))
+	v, err := k.Ask(cluster.Point(0), false, Words("_notifying"))
 	return EventKinds(v.Int), err
 }
 
-// SetEventKinds changes it in every shard.
+// SetEventKinds changes it in every shard. All those of one root have one exchange, since a child inherits its parent's.
 func (k Keyspace) SetEventKinds(kinds EventKinds) error {
-	last := k.Map.ShardOf(0)
-	set := func(shard cluster.ShardID) error {
-		_, err := k.Ask(shard, true, Args{[]byte("_notify"), strconv.AppendUint(nil, uint64(kinds), 10), exchangeTags[shard%Exchanges]})
+	var last cluster.HashRange
+	set := func(shard cluster.Range) error {
+		exchange := exchangeTags[k.Map().Root(shard.Shard)%Exchanges]
+		_, err := k.Ask(shard.HashRange, true, Args{[]byte("_notify"), strconv.AppendUint(nil, uint64(kinds), 10), exchange})
 		return err
 	}
-	if err := k.eachShard(func(shard cluster.ShardID) error {
-		if shard == last {
+	if err := k.eachShard(func(shard cluster.Range) error {
+		if shard.First == 0 {
+			last = shard.HashRange
 			return nil
 		}
 		return set(shard)
 	}); err != nil {
 		return err
 	}
-	return set(last)
+	return cluster.Cover(k.Map, last, set)
 }
 
 // tellEventKinds is "_notifying".

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script"
@@ -68,7 +69,7 @@ func (s *shard) fuzzWords(line string) []string {
 	words := strings.Split(line, " ")
 	for i, word := range words {
 		if key, ok := strings.CutPrefix(word, "@"); ok {
-			payload, _ := s.ask(0, false, command.Words("dump", key))
+			payload, _ := s.ask(cluster.AllHashes, false, command.Words("dump", key))
 			words[i] = string(payload.Text)
 		}
 	}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
@@ -35,12 +36,13 @@ func startsSlot(rowKey []byte) bool {
 
 // Keyspace carries out the commands that visit every shard, in bounded steps.
 type Keyspace struct {
-	Map cluster.Map
+	// Map returns the latest. Only those commands need it.
+	Map func() cluster.Map
 	// DB is the database of Scan, Keys, RandomKey and FlushDB.
 	DB DB
-	// Ask runs one command on a shard and waits. It returns an error reply as an
-	// error, and must be safe for concurrent use.
-	Ask func(shard cluster.ShardID, write bool, args Args) (resp.Value, error)
+	// Ask runs one command on the shard that is Serving some hashes, and waits. It returns an error reply
+	// as an error, and cluster.ErrSplit if there is no such shard. It must be safe for concurrent use.
+	Ask func(to cluster.HashRange, write bool, args Args) (resp.Value, error)
 	// Dropped, unless it is nil, is told of each name from a reply that Scan has let go of.
 	Dropped func(name []byte)
 }
@@ -132,10 +134,13 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if p.lo >= slotParts {
 		return 0, nil, errCursor
 	}
-	shard, from := k.Map.At(p.slot<<slotBits), slotStart(p.slot)
+	shard, from := k.Map().At(p.slot<<slotBits), slotStart(p.slot)
 	for passed, left := 0, o.count; ; {
-		v, err := k.askScan(shard.Shard, from, args[1:])
-		if err != nil {
+		v, err := k.askScan(shard.HashRange, from, args[1:])
+		if errors.Is(err, cluster.ErrSplit) {
+			shard = k.Map().At(max(rowHash(from), shard.First))
+			continue
+		} else if err != nil {
 			return 0, nil, err
 		}
 		for _, key := range v.Items[2].Items {
@@ -150,7 +155,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 			if shard.Last == cluster.AllHashes.Last {
 				return p.endBefore(0)
 			}
-			shard, passed = k.Map.At(shard.Last+1), passed+1
+			shard, passed = k.Map().At(shard.Last+1), passed+1
 			// A slot may lie across two shards.
 			if from = shard.Span().Lo; left > 0 && passed < scanShards {
 				from = slotStart(slotOf(from))
@@ -166,7 +171,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 }
 
 // askScan returns the three items of scanStep's reply.
-func (k Keyspace) askScan(shard cluster.ShardID, from []byte, options Args) (resp.Value, error) {
+func (k Keyspace) askScan(shard cluster.HashRange, from []byte, options Args) (resp.Value, error) {
 	v, err := k.Ask(shard, false, k.DB.In(slices.Concat(Args{[]byte("_scan"), from}, options)))
 	if err == nil && len(v.Items) != 3 {
 		err = resp.ErrMalformed
@@ -198,25 +203,29 @@ type Census [Databases]struct{ Keys, Expiring int64 }
 // every key of a shard that holds an expired one, or for Expiring one with an expiry.
 func (k Keyspace) Census(expiring bool) (total Census, err error) {
 	var mu sync.Mutex
-	err = k.eachShard(func(shard cluster.ShardID) error {
-		for from := []byte(nil); ; {
-			v, err := k.Ask(shard, false, Args{[]byte("_census"), from, strconv.AppendBool(nil, expiring)})
+	err = k.eachShard(func(shard cluster.Range) error {
+		var own Census // which is dropped if the shard splits between two steps
+		for from, more := []byte(nil), true; more; more = len(from) > 0 {
+			v, err := k.Ask(shard.HashRange, false, Args{[]byte("_census"), from, strconv.AppendBool(nil, expiring)})
 			if err != nil {
 				return err
 			}
 			if len(v.Items) != 1+2*Databases {
 				return resp.ErrMalformed
 			}
-			mu.Lock()
-			for db := range total {
-				total[db].Keys += v.Items[1+2*db].Int
-				total[db].Expiring += v.Items[2+2*db].Int
+			for db := range own {
+				own[db].Keys += v.Items[1+2*db].Int
+				own[db].Expiring += v.Items[2+2*db].Int
 			}
-			mu.Unlock()
-			if from = v.Items[0].Text; len(from) == 0 {
-				return nil
-			}
+			from = v.Items[0].Text
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		for db := range total {
+			total[db].Keys += own[db].Keys
+			total[db].Expiring += own[db].Expiring
+		}
+		return nil
 	})
 	return total, err
 }
@@ -238,34 +247,48 @@ func (k Keyspace) FlushDB() error { return k.flush() }
 
 // flush takes its first step in the shard of a restore's note, so that no key goes while the note stays.
 func (k Keyspace) flush(options ...[]byte) error {
-	step := func(shard cluster.ShardID, from []byte) ([]byte, error) {
+	step := func(shard cluster.HashRange, from []byte) ([]byte, error) {
 		v, err := k.Ask(shard, true, k.DB.In(append(Args{[]byte("_flush"), from}, options...)))
 		return v.Text, err
 	}
-	rest, err := step(k.noteShard(), nil)
+	var first cluster.HashRange
+	rest, err := throughSplits(func() ([]byte, error) {
+		first = k.Map().At(noteHash).HashRange
+		return step(first, nil)
+	})
 	if err != nil {
 		return err
 	}
-	return k.eachShard(func(shard cluster.ShardID) (err error) {
+	return k.eachShard(func(shard cluster.Range) (err error) {
 		from := rest
-		if shard != k.noteShard() {
-			from, err = step(shard, nil)
+		if shard.HashRange != first {
+			from, err = step(shard.HashRange, nil)
 		}
 		for err == nil && len(from) > 0 {
-			from, err = step(shard, from)
+			from, err = step(shard.HashRange, from)
 		}
 		return err
 	})
 }
 
-func (k Keyspace) eachShard(do func(cluster.ShardID) error) error {
+// throughSplits does something again for as long as it meets a shard that has split.
+func throughSplits[T any](do func() (T, error)) (T, error) {
+	for {
+		if result, err := do(); !errors.Is(err, cluster.ErrSplit) {
+			return result, err
+		}
+	}
+}
+
+// eachShard does something for shards that tile the hashes.
+func (k Keyspace) eachShard(do func(cluster.Range) error) error {
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(shardsAtOnce)
-	for _, r := range k.Map.Ranges() {
+	for r := range k.Map().Over(cluster.AllHashes) {
 		if failed.Err() != nil {
 			break
 		}
-		group.Go(func() error { return do(r.Shard) })
+		group.Go(func() error { return cluster.Cover(k.Map, r.HashRange, do) })
 	}
 	return group.Wait()
 }

@@ -123,13 +123,13 @@ type Fate struct {
 }
 
 // MarkOf returns how far a stream has got.
-func (k Keyspace) MarkOf(shard cluster.ShardID, s Stream) (Mark, error) {
+func (k Keyspace) MarkOf(shard cluster.HashRange, s Stream) (Mark, error) {
 	mark, _, err := k.askRestored(shard, 0, s, nil)
 	return mark, err
 }
 
 // FateOf looks up the keys of some entries, which may weigh RestoreWeight together.
-func (k Keyspace) FateOf(shard cluster.ShardID, s Stream, entries []Entry) (all Fate, err error) {
+func (k Keyspace) FateOf(shard cluster.HashRange, s Stream, entries []Entry) (all Fate, err error) {
 	var names [Databases]Args
 	for i := range entries {
 		e := &entries[i]
@@ -148,7 +148,7 @@ func (k Keyspace) FateOf(shard cluster.ShardID, s Stream, entries []Entry) (all 
 	return all, nil
 }
 
-func (k Keyspace) askRestored(shard cluster.ShardID, db DB, s Stream, keys Args) (Mark, Fate, error) {
+func (k Keyspace) askRestored(shard cluster.HashRange, db DB, s Stream, keys Args) (Mark, Fate, error) {
 	v, err := k.Ask(shard, false, db.In(append(Args{[]byte("_restored"), s.name()}, keys...)))
 	if err != nil {
 		return Mark{}, Fate{}, err

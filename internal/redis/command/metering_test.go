@@ -70,9 +70,9 @@ func TestARowThatIsWrittenAgainCountsOnce(t *testing.T) {
 func TestAScanOfAnEmptyDatabaseEndsItsPages(t *testing.T) {
 	c := commandtest.NewCluster(2001)
 	asked := 0
-	k := command.Keyspace{Map: c.Map(), Ask: func(shard cluster.ShardID, _ bool, args command.Args) (resp.Value, error) {
+	k := command.Keyspace{Map: c.Map, Ask: func(shard cluster.HashRange, _ bool, args command.Args) (resp.Value, error) {
 		asked++
-		return command.Reply(c.Shard(shard).Evaluate(1, false, command.Body(args)))
+		return command.Reply(c.Shard(c.Map().ShardOf(shard.First)).Evaluate(1, false, command.Body(args)))
 	}}
 	if cursor, _, err := k.Scan(command.Words("0")); err != nil || cursor == 0 || asked > 300 {
 		t.Errorf("it asked %d shards, and gave the cursor %d: %v", asked, cursor, err)

@@ -30,10 +30,10 @@ const (
 // Era is the stamp of the write that made the note's row.
 type Era int64
 
-func (k Keyspace) noteShard() cluster.ShardID { return k.Map.ShardOf(cluster.Hash([]byte(noteName))) }
+var noteHash = cluster.Hash([]byte(noteName))
 
 func (k Keyspace) askNote(write bool, words ...string) (resp.Value, error) {
-	return k.Ask(k.noteShard(), write, Words(words...))
+	return k.Ask(cluster.Point(noteHash), write, Words(words...))
 }
 
 // RestoreNote returns the note that was written last, which is empty if its job has finished.

@@ -150,7 +150,7 @@ func TestTokensAreExportedAndRestored(t *testing.T) {
 	from, to := newShard(t), newShard(t)
 	from.expect("1", "once", "t", "incr", "a}b")
 	for _, e := range from.export() {
-		if tally, err := to.keyspace().Restore(0, []command.Entry{e}, command.Load{}); err != nil || (tally.Written == 1) != e.IsKey() {
+		if tally, err := to.keyspace().Restore(cluster.AllHashes, []command.Entry{e}, command.Load{}); err != nil || (tally.Written == 1) != e.IsKey() {
 			t.Fatal(tally, err)
 		}
 	}

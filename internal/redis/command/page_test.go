@@ -21,7 +21,7 @@ func TestAScanListsTagsThatAreLargerThanAReply(t *testing.T) {
 	}
 	k, held := s.keyspace(), 0
 	k.Dropped = func(name []byte) { held -= len(name) }
-	k.Ask = func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	k.Ask = func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 		if held > command.MaxReplyBytes {
 			t.Fatalf("it holds %d bytes of names", held)
 		}

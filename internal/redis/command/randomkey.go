@@ -13,10 +13,14 @@ import (
 // RandomKey returns some key, or nil if there is none. It takes scanShards shards at
 // random, or all of a smaller cluster, and draws from their keys.
 func (k Keyspace) RandomKey(random *rand.Rand) ([]byte, error) {
-	for order := (shuffle{size: k.Map.Len(), random: random}); order.size > 0; {
-		shards := make([]cluster.ShardID, min(order.size, scanShards))
+	return throughSplits(func() ([]byte, error) { return k.randomKeyOf(k.Map().Ranges(), random) })
+}
+
+func (k Keyspace) randomKeyOf(all []cluster.Range, random *rand.Rand) ([]byte, error) {
+	for order := (shuffle{size: len(all), random: random}); order.size > 0; {
+		shards := make([]cluster.HashRange, min(order.size, scanShards))
 		for i := range shards {
-			shards[i] = k.Map.Ranges()[order.next()].Shard
+			shards[i] = all[order.next()].HashRange
 		}
 		counts, total, err := k.countIn(shards)
 		if err != nil {
@@ -41,7 +45,7 @@ func (k Keyspace) RandomKey(random *rand.Rand) ([]byte, error) {
 }
 
 // countIn returns how many of the database's keys each of some shards stores, and all of them.
-func (k Keyspace) countIn(shards []cluster.ShardID) (counts []int, total int, err error) {
+func (k Keyspace) countIn(shards []cluster.HashRange) (counts []int, total int, err error) {
 	counts = make([]int, len(shards))
 	var group errgroup.Group
 	group.SetLimit(shardsAtOnce)
@@ -66,8 +70,8 @@ func (k Keyspace) countIn(shards []cluster.ShardID) (counts []int, total int, er
 }
 
 // population returns a shard's keys. Their positions are the slots that it has a part of.
-func (k Keyspace) population(shard cluster.ShardID, size int) population {
-	first, last := k.Map.Range(shard).First>>slotBits, k.Map.Range(shard).Last>>slotBits
+func (k Keyspace) population(shard cluster.HashRange, size int) population {
+	first, last := shard.First>>slotBits, shard.Last>>slotBits
 	read := func(from, to uint64, offer offerFunc) error {
 		next := slotStart(first + from)
 		for count := 2 * windowItems; len(next) > 0 && slotOf(next) < first+to; count = min(8*count, stepKeys) {

@@ -57,7 +57,7 @@ func (t *Tally) Add(other Tally) {
 //
 // A key's entries must come in order, in any number of calls, and may be of any size.
 // The key is built out of sight, and appears whole with its last entry.
-func (k Keyspace) Restore(shard cluster.ShardID, entries []Entry, how Load) (t Tally, err error) {
+func (k Keyspace) Restore(shard cluster.HashRange, entries []Entry, how Load) (t Tally, err error) {
 	unmarked := Load{Overwrite: how.Overwrite, Run: how.Run} // for all requests but the last
 	request, weight := Args{[]byte("_restore"), unmarked.encode()}, 0
 	send := func() error {

@@ -108,7 +108,7 @@ func TestExportAndRestore(t *testing.T) {
 	to.fillHash("{t}b", 500, 5)
 	to.do("set", "largest", "a string", "ex", "10")
 	keyspace := to.keyspace()
-	keyspace.Ask = func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	keyspace.Ask = func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 		if size := len(command.Body(args)); size > wire.MaxRequestBytes {
 			t.Fatalf("a request of %d bytes", size)
 		}
@@ -120,7 +120,7 @@ func TestExportAndRestore(t *testing.T) {
 		overwrite bool
 		want      command.Tally
 	}{{false, command.Tally{Written: 21, Kept: 3, Expired: 1}}, {true, command.Tally{Written: 24, Expired: 1}}} {
-		if tally, err := keyspace.Restore(0, keys, command.Load{Overwrite: run.overwrite}); err != nil || tally != run.want {
+		if tally, err := keyspace.Restore(cluster.AllHashes, keys, command.Load{Overwrite: run.overwrite}); err != nil || tally != run.want {
 			t.Fatalf("with overwrite %v: %+v, %v", run.overwrite, tally, err)
 		}
 	}
@@ -140,13 +140,13 @@ func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
 	from, to := newShard(t), newShard(t)
 	from.fillHash("h", 3000, 10)
 	keyspace, requests := to.keyspace(), 0
-	keyspace.Ask = func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+	keyspace.Ask = func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 		if requests++; requests > 3 {
 			return resp.Value{}, errors.New("interrupted")
 		}
 		return to.ask(shard, write, args)
 	}
-	if _, err := keyspace.Restore(0, []command.Entry{from.export()["h"]}, command.Load{}); err == nil || to.Bytes == 0 {
+	if _, err := keyspace.Restore(cluster.AllHashes, []command.Entry{from.export()["h"]}, command.Load{}); err == nil || to.Bytes == 0 {
 		t.Fatalf("%d bytes were written: %v", to.Bytes, err)
 	}
 	if listed, err := to.keyspace().Keys([]byte("*")); err != nil || len(listed) != 0 || len(to.export()) != 0 || to.do("exists", "h") != "0" {
@@ -165,7 +165,7 @@ func TestAListAtItsLimitIsRestored(t *testing.T) {
 		continue
 	}
 	length := from.do("llen", "jobs")
-	if _, err := to.keyspace().Restore(0, []command.Entry{from.export()["jobs"]}, command.Load{}); err != nil {
+	if _, err := to.keyspace().Restore(cluster.AllHashes, []command.Entry{from.export()["jobs"]}, command.Load{}); err != nil {
 		t.Fatal(err)
 	}
 	to.expect(length, "llen", "jobs")

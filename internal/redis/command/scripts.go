@@ -19,7 +19,7 @@ const stepsPerWork, sourceBytesPerWork = 128, 64
 // LoadScript checks a script and stores it, hidden from users, for all gateways.
 func (k Keyspace) LoadScript(source []byte) (sha string, err error) {
 	sha = scripting.SHA(source)
-	_, err = k.Ask(k.Map.ShardOf(cluster.Hash([]byte(sha))), true, Args{[]byte("_load"), source})
+	_, err = k.Ask(cluster.Point(cluster.Hash([]byte(sha))), true, Args{[]byte("_load"), source})
 	return sha, err
 }
 
@@ -28,7 +28,7 @@ func (k Keyspace) Script(sha string) ([]byte, error) {
 	if len(sha) != 2*sha1.Size {
 		return nil, nil
 	}
-	v, err := k.Ask(k.Map.ShardOf(cluster.Hash([]byte(sha))), false, Words("_script", sha))
+	v, err := k.Ask(cluster.Point(cluster.Hash([]byte(sha))), false, Words("_script", sha))
 	if v.Kind != resp.Bulk {
 		return nil, err
 	}

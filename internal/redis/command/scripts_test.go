@@ -3,6 +3,7 @@ package command_test
 import (
 	"testing"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -65,7 +66,7 @@ func TestTimeRisesWithEachScriptAndStandsStillInOne(t *testing.T) {
 		t.Errorf("a pipeline gives %q", got)
 	}
 	queued := command.Append(nil, call...)
-	if v, _ := s.ask(0, true, command.Transaction(nil, [][]byte{queued, queued})); string(v.Items[0].Text) != "4/0" || string(v.Items[1].Text) != "5/0" {
+	if v, _ := s.ask(cluster.AllHashes, true, command.Transaction(nil, [][]byte{queued, queued})); string(v.Items[0].Text) != "4/0" || string(v.Items[1].Text) != "5/0" {
 		t.Errorf("a transaction gives %v", v)
 	}
 	s.now += 2

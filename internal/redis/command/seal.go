@@ -6,7 +6,7 @@ import "github.com/spotkv/spotkv/internal/base/cluster"
 // a job also seals each shard that it uses, with a row that every step of a flush deletes.
 
 // Seal seals a shard, if it is not sealed. It returns the same era for as long as no flush has touched the shard.
-func (k Keyspace) Seal(shard cluster.ShardID) (Era, error) {
+func (k Keyspace) Seal(shard cluster.HashRange) (Era, error) {
 	v, err := k.Ask(shard, true, Words("_seal"))
 	return Era(v.Int), err
 }

@@ -70,7 +70,7 @@ func TestLargeRemovalsFromAStreamAreQuickAndLeaveNothing(t *testing.T) {
 		}
 		want, restored := s.describeStream("{t}k"), newShard(t)
 		s.tell("copy {t}k elsewhere replace", "1", "rename elsewhere {t}copy", "+OK")
-		_, err := restored.keyspace().Restore(0, []command.Entry{s.export()["{t}k"]}, command.Load{})
+		_, err := restored.keyspace().Restore(cluster.AllHashes, []command.Entry{s.export()["{t}k"]}, command.Load{})
 		if err != nil || s.describeStream("{t}copy") != want || restored.describeStream("{t}k") != want {
 			t.Errorf("after %s a copy differs: %v", step[0], err)
 		}
@@ -116,7 +116,7 @@ func TestNoStreamIsWrittenBeforeFormat6(t *testing.T) {
 	for _, line := range []string{"xadd k * f v", "xgroup create k g 0 mkstream", "restore k 0 @k"} {
 		old.expect("-ERR streams need every node", s.fuzzWords(line)...)
 	}
-	if _, err := old.keyspace().Restore(0, []command.Entry{s.export()["k"]}, command.Load{}); err == nil || old.storedBytes() > 0 {
+	if _, err := old.keyspace().Restore(cluster.AllHashes, []command.Entry{s.export()["k"]}, command.Load{}); err == nil || old.storedBytes() > 0 {
 		t.Errorf("%d bytes are stored: %v", old.storedBytes(), err)
 	}
 }
@@ -141,7 +141,7 @@ func TestAStreamThatContradictsItselfIsNotRestored(t *testing.T) {
 		for _, it := range items {
 			e.AddMember(it.Member())
 		}
-		if _, err := newShard(t).keyspace().Restore(0, []command.Entry{e}, command.Load{}); (err == nil) != (name == "sound") {
+		if _, err := newShard(t).keyspace().Restore(cluster.AllHashes, []command.Entry{e}, command.Load{}); (err == nil) != (name == "sound") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -34,6 +34,7 @@ type ban struct {
 
 // bans are a connection's.
 type bans struct {
+	// owners never changes, so that no split takes a tag out of its ban.
 	owners *cluster.Map
 	counts map[uint64]int // by key
 	// A ban is due while its reply is in the output, reported once the writer has taken that, and then sealed.

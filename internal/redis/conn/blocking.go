@@ -80,7 +80,7 @@ func (b *blocker) pin(waits []command.Wait) {
 func (b *blocker) start() {
 	b.seat.Takes, b.seat.Wake = b.block.Takes, b.pipe.host.Wake
 	for _, w := range b.block.Waits {
-		b.seat.Keys = append(b.seat.Keys, waiting.Key{Shard: b.shared.owners.ShardOf(cluster.Hash(w.Key)), Body: w.Body(b.tx.db)})
+		b.seat.Keys = append(b.seat.Keys, waiting.Key{Tag: cluster.Hash(w.Key), Body: w.Body(b.tx.db)})
 	}
 	switch sight := b.shared.lines.Look(b.seat.Keys); {
 	case sight.Awaited && b.block.Look != nil:

@@ -40,7 +40,7 @@ func (s *Shared) census(k command.Keyspace, expiring bool) (command.Census, erro
 
 func (s *Shared) countKeys(k command.Keyspace) (command.Census, error) {
 	last := &s.lastCount
-	if s.owners.Len() <= hugeShards {
+	if s.Backend.Map().Len() <= hugeShards {
 		return s.census(k, false)
 	}
 	last.mu.Lock()
@@ -57,7 +57,7 @@ func (s *Shared) countKeys(k command.Keyspace) (command.Census, error) {
 
 // keyspaceSection is that part of INFO.
 func (s *Shared) keyspaceSection(k command.Keyspace) ([]any, error) {
-	if s.owners.Len() > hugeShards {
+	if s.Backend.Map().Len() > hugeShards {
 		return nil, errHugeCensus
 	}
 	census, err := s.census(k, true)

@@ -17,7 +17,7 @@ func (c *session) info(args command.Args) ([]byte, error) {
 	s, proto := c.shared, c.proto
 	sections := [][]any{
 		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", c.mode,
-			"process_id", s.PID, "tcp_port", s.Port, "uptime_in_seconds", int64((c.pipe.now - s.started.Mono).Seconds()), "shards", s.owners.Len(),
+			"process_id", s.PID, "tcp_port", s.Port, "uptime_in_seconds", int64((c.pipe.now - s.started.Mono).Seconds()), "shards", s.Backend.Map().Len(),
 			"cluster_format", s.Backend.Format()},
 		{"Clients", "connected_clients", s.open.Load(), "maxclients", s.MaxClients, "blocked_clients", s.blocked.Load()},
 		{"Memory", "mem_clients_normal", s.held.Load(), "maxmemory_policy", "noeviction"},

@@ -35,8 +35,8 @@ func (c *session) setDB(db command.DB) {
 
 // keyspaceOver returns a keyspace that makes its calls through a function.
 func (s *Shared) keyspaceOver(db command.DB, call Caller) command.Keyspace {
-	return command.Keyspace{Map: s.owners, DB: db, Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-		result := call(router.Call{Shard: shard, Write: write, Body: command.Body(args)})
+	return command.Keyspace{Map: s.Backend.Map, DB: db, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+		result := call(router.Call{To: shard, Write: write, Body: command.Body(args)})
 		if result.Err != nil {
 			return resp.Value{}, result.Err
 		}

@@ -93,7 +93,7 @@ func (p *pipeline) pingShard() {
 			v.seat, v.tryAt = room.enter(shard, p.host.Wake), 0
 		}
 	}
-	p.shared.Backend.Submit(router.Call{Shard: shard, Ticket: &v.ping, Body: command.Body(command.Words("ping")), Done: func(r router.Result) {
+	p.shared.Backend.Submit(router.Call{To: p.shared.Backend.Map().Start(shard), Ticket: &v.ping, Body: command.Body(command.Words("ping")), Done: func(r router.Result) {
 		p.host.Post(func() { take(r.Err == nil) })
 	}})
 }

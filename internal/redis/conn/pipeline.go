@@ -139,7 +139,7 @@ type pipeline struct {
 
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
 	p.shared, p.host, p.id, p.in, p.lanes = s, host, id, in, map[uint64]*lane{}
-	p.bans.owners = &s.owners
+	p.bans.owners = &s.firstMap
 	p.initLane(&p.queue)
 	p.ops.SetBaseCap(spareOps)
 }

@@ -65,7 +65,7 @@ type Options struct {
 type Shared struct {
 	Options
 	Process
-	owners      cluster.Map
+	firstMap    cluster.Map
 	started     cluster.Now
 	longestWait time.Duration // of a lone read
 	coordinator *txn.Coordinator
@@ -99,7 +99,7 @@ type Shared struct {
 // New returns a gateway without connections.
 func New(p Process, o Options) *Shared {
 	s := &Shared{
-		Options: o, Process: p, owners: o.Backend.Map(), started: p.Now(), longestWait: cmp.Or(o.Hold, math.MaxInt64),
+		Options: o, Process: p, firstMap: o.Backend.Map(), started: p.Now(), longestWait: cmp.Or(o.Hold, math.MaxInt64),
 		scripts: script.NewCache[[]byte](), counts: newCommandCounts(), room: waitingRoom{lines: map[cluster.ShardID]*line{}},
 	}
 	s.Users = cmp.Or(o.Users, acl.Open())
@@ -113,7 +113,7 @@ func New(p Process, o Options) *Shared {
 	})
 	s.lines = waiting.New(waiting.Options{Submit: o.Backend.Submit, After: p.After, MaxBytes: o.Memory.Waits})
 	s.hub = pubsub.New(pubsub.Options{
-		Session: o.Session, Map: s.owners, Submit: o.Backend.Submit, Mono: p.Mono, After: p.After,
+		Session: o.Session, Submit: o.Backend.Submit, Mono: p.Mono, After: p.After,
 		SubscribedBytes: o.Memory.Subscriptions, UnreadBytes: o.Memory.Messages,
 	})
 	return s

@@ -65,7 +65,7 @@ func (s *socket) Work(job func(Caller)) {
 	go job(func(call router.Call) router.Result {
 		done := make(chan router.Result, 1)
 		call.Done = func(r router.Result) { done <- r }
-		s.w.leave(fmt.Sprint("call ", s.conn.pipe.id, call.Shard, string(call.Body)), func() { s.turn(func() { s.conn.Call(call) }) })
+		s.w.leave(fmt.Sprint("call ", s.conn.pipe.id, call.Hashes(), string(call.Body)), func() { s.turn(func() { s.conn.Call(call) }) })
 		select {
 		case r := <-done:
 			return r

@@ -37,7 +37,7 @@ func (s *Shared) gather(run func(command.Keyspace) ([]byte, error)) func(command
 		s.gathering.Add(1)
 		defer func() { leave(); s.held.Add(-held.Load()) }()
 		ask := keyspace.Ask
-		keyspace.Ask = func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
+		keyspace.Ask = func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
 			v, err := ask(shard, write, args)
 			bytes := gatheredBytes(v)
 			held.Add(int64(bytes))

@@ -140,10 +140,10 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 		return nil, err
 	}
 	var tokens [][]byte
-	s, db := c.shared, c.tx.db
+	db := c.tx.db
 	c.work(op{hash: noKeys}, func(call Caller, _ time.Duration) (_ []byte, err error) {
 		tokens, err = command.Watch(db, args[1:], func(tag uint64, write bool, body []byte) ([]byte, error) {
-			result := call(router.Call{Shard: s.owners.ShardOf(tag), Tag: tag, Write: write, Body: body})
+			result := call(router.Call{Tag: tag, Write: write, Body: body})
 			return result.Body, result.Err
 		})
 		return nil, err

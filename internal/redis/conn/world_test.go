@@ -151,18 +151,20 @@ func (w *world) Submit(calls ...router.Call) {
 
 // try applies a call, unless it must wait for its shard, or as at a router's fence, for an earlier one that was given up.
 func (w *world) try(f *flight) {
-	fenced := slices.ContainsFunc(w.calls, func(g *flight) bool { return g.givenUp && g.Shard == f.Shard && g.number < f.number })
+	fenced := slices.ContainsFunc(w.calls, func(g *flight) bool {
+		return g.givenUp && w.Map().ShardOf(g.Hashes().First) == w.Map().ShardOf(f.Hashes().First) && g.number < f.number
+	})
 	switch {
 	case f.applied || !slices.Contains(w.calls, f):
-	case f.Patience == router.Exempt || (!fenced && w.Mono() >= w.awayUntil[f.Shard]):
+	case f.Patience == router.Exempt || (!fenced && w.Mono() >= w.awayUntil[w.Map().ShardOf(f.Hashes().First)]):
 		w.apply(f, nil)
 	case w.Mono() < f.expires:
 		w.after(min(5*ms+w.upTo(20*ms), f.expires-w.Mono()), func() { w.try(f) })
 	case f.Write && !fenced && !wire.IsStep(f.Body) && w.random.IntN(2) == 0:
 		f.givenUp = true
-		w.apply(f, &router.Error{Outcome: router.ErrUnknown, Reason: "away", Blame: router.OnShard, Shard: f.Shard})
+		w.apply(f, &router.Error{Outcome: router.ErrUnknown, Reason: "away", Blame: router.OnShard, Shard: w.Map().ShardOf(f.Hashes().First)})
 	default:
-		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "away", Blame: router.OnShard, Shard: f.Shard}})
+		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "away", Blame: router.OnShard, Shard: w.Map().ShardOf(f.Hashes().First)}})
 	}
 }
 
@@ -190,7 +192,7 @@ func (w *world) GiveUp(t *router.Ticket) {
 	} else if f := w.calls[i]; f.applied || (f.Write && w.random.IntN(2) == 0) {
 		f.givenUp = f.Write
 	} else {
-		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "given up", Blame: router.OnShard, Shard: f.Shard}})
+		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "given up", Blame: router.OnShard, Shard: w.Map().ShardOf(f.Hashes().First)}})
 	}
 }
 

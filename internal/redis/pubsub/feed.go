@@ -164,7 +164,7 @@ func (f *feed) step() {
 // call hands a reply to take. It then calls end and takes a step, after a rest if there was no reply or take reports false.
 func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) {
 	h := f.hub
-	call.Shard, call.Tag, call.Done = h.options.Map.ShardOf(f.Exchange), f.Exchange, func(r router.Result) {
+	call.Tag, call.Done = f.Exchange, func(r router.Result) {
 		h.mu.Lock()
 		defer h.unlock()
 		if r.Err == nil && take(r.Body) {

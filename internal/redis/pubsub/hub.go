@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -19,7 +18,6 @@ import (
 type Options struct {
 	// Session must be random and new for each Hub.
 	Session uint64
-	Map     cluster.Map
 	Submit  func(...router.Call)
 	Mono    func() time.Duration
 	After   func(time.Duration, func())

@@ -191,7 +191,7 @@ func (a *attempt) send(q *ask) {
 	}
 	q.take = func(r router.Result) {
 		a.visits[q.part.index].calls--
-		a.failed.note(q.Shard, r.Err)
+		a.failed.note(q.part.shard, r.Err)
 		a.pace(q, r)
 		if take(r); a.over {
 			a.unwind()
@@ -274,7 +274,7 @@ func (a *attempt) call(kind wire.StepKind, p *part, share *command.Share, alone 
 
 // read returns a read of a part's keys. Take gets its reply, unless the attempt has come to nothing.
 func (a *attempt) read(p *part, body []byte, take func([]byte)) ask {
-	q := ask{Call: router.Call{Shard: p.shard, Tag: p.tags.only(), Waited: a.waited(), Body: body}, part: p}
+	q := ask{Call: router.Call{To: p.hashes, Tag: p.tags.only(), Waited: a.waited(), Body: body}, part: p}
 	if p.tags.many {
 		q.Fencing, q.Tags = router.AllTags, p.tags.all
 	}
@@ -295,7 +295,7 @@ func (a *attempt) read(p *part, body []byte, take func([]byte)) ask {
 
 // lock returns a Prepare or a Try. Take gets the reply of its evaluation, unless the attempt has come to nothing.
 func (a *attempt) lock(kind wire.StepKind, p *part, body []byte, alone bool, take func([]byte)) ask {
-	q := ask{Call: router.Call{Shard: p.shard, Write: true, Tag: p.tags.only(), Waited: a.waited()}, part: p, kind: kind}
+	q := ask{Call: router.Call{To: p.hashes, Write: true, Tag: p.tags.only(), Waited: a.waited()}, part: p, kind: kind}
 	if kind == wire.Prepare {
 		q.Fencing = router.AwaitsOnly
 	}

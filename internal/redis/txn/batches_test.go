@@ -101,7 +101,7 @@ func TestOnlyTheScriptThatComesToARefusingShardFails(t *testing.T) {
 	asGatewayAndClient(t, func(w *world) {
 		k, calls := w.keysApart(4), new(atomic.Int64)
 		w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
-			if call.Shard == w.shardOf(k[3]) && calls.Add(1) < 100 {
+			if w.cluster.ShardOf(call) == w.shardOf(k[3]) && calls.Add(1) < 100 {
 				return false, errRefused
 			}
 			return false, nil

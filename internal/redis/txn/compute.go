@@ -205,7 +205,7 @@ func (c *computation) noteLacking(g *command.Gap) {
 
 // partAt returns the part with a position. A key that was not declared may add one.
 func (c *computation) partAt(hash uint64) *part {
-	p := c.plan.partFor(c.stream.c.backend.Map().ShardOf(hash))
+	p := c.plan.partFor(c.plan.owners.ShardOf(hash))
 	if p.index == len(c.visits) {
 		c.visits, c.image.pieces = append(c.visits, visit{}), append(c.image.pieces, piece{})
 	}

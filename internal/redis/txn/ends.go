@@ -184,7 +184,7 @@ func (c *Coordinator) sendEnds() {
 		case d.hurried && d.wantsHint():
 			step := wire.Step{Kind: wire.Enqueue, ID: wire.TxnID{Session: c.options.Session}, Cut: c.cut}
 			c.ends.hint(d.shard, &step)
-			calls = append(calls, enqueueCall(d.shard, &step))
+			calls = append(calls, c.enqueueCall(d.shard, &step))
 		}
 	}
 	clear(c.ends.changed)
@@ -200,7 +200,7 @@ func (c *Coordinator) callFor(d *due) router.Call {
 	d.flying++
 	step := wire.Step{Kind: own.kind, ID: wire.TxnID{Session: c.options.Session, Number: d.number}, Home: d.dues[0].shard, Cut: c.cut}
 	rides := c.ends.load(d.shard, &step)
-	call := settlingCall(d.shard, &step)
+	call := c.settlingCall(d.shard, &step)
 	call.Done = func(r router.Result) {
 		saved := c.learn(r, rides).Outcome != wire.StepUnsupported
 		c.update(func() {
@@ -215,7 +215,7 @@ func (c *Coordinator) callFor(d *due) router.Call {
 	return call
 }
 
-// settlingCall returns the call for a step that others may be waiting for.
-func settlingCall(to cluster.ShardID, step *wire.Step) router.Call {
-	return router.Call{Shard: to, Write: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil)}
+// settlingCall returns the call for a step that others may be waiting for. A transaction's records stay with its shard's id.
+func (c *Coordinator) settlingCall(to cluster.ShardID, step *wire.Step) router.Call {
+	return router.Call{To: c.backend.Map().Start(to), Write: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil)}
 }

@@ -26,7 +26,7 @@ func TestAScriptIsServedWhileOtherFieldsExpire(t *testing.T) {
 			}
 			far, began := w.cluster.Map().ShardOf(cluster.Hash([]byte(keys[1]))), time.Now()
 			w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
-				if call.Shard == far {
+				if w.cluster.ShardOf(call) == far {
 					time.Sleep(3 * time.Millisecond)
 				} else if !timeIsLogged && bytes.Contains(call.Body, []byte("_check")) {
 					return false, &router.Error{Outcome: router.ErrNotApplied, Reason: "it cannot log its time"}
@@ -67,7 +67,7 @@ func TestNoCommandFindsAWatchedKeyExpired(t *testing.T) {
 				r.Exec, r.Commands, r.Watches = true, append(r.Commands, placed(last...).Commands...), w.watch("{"+keys[0]+"}cart")
 				far := w.cluster.Map().ShardOf(cluster.Hash([]byte(keys[1])))
 				w.fault = func(call router.Call, _ *wire.Step) (lands bool, err error) {
-					if call.Shard == far {
+					if w.cluster.ShardOf(call) == far {
 						time.Sleep(10 * time.Millisecond)
 					}
 					return false, nil

@@ -239,7 +239,7 @@ type homeless struct {
 
 func (b *homeless) Submit(calls ...router.Call) {
 	for _, call := range calls {
-		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Try && step.Home == call.Shard {
+		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Try && step.Home == b.Map().ShardOf(call.To.First) {
 			b.held <- call
 		} else {
 			go func() { <-b.slow; b.Backend.Submit(call) }()

@@ -163,7 +163,7 @@ func TestTransactionsThatWaitForADeadShardHoldUpNoOthers(t *testing.T) {
 		w := newTimedWorld(t, 8)
 		k := w.keysApart(3)
 		w.cluster.Intercept = func(call router.Call, apply func() router.Result) router.Result {
-			if call.Shard != w.shardOf(k[0]) || call.Patience == router.Exempt {
+			if w.cluster.ShardOf(call) != w.shardOf(k[0]) || call.Patience == router.Exempt {
 				return apply()
 			}
 			if time.Sleep(router.SlowAfter); call.Slow != nil {

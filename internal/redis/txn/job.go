@@ -90,9 +90,9 @@ func (j *job) callShard(whole bool) {
 		}
 	}
 	j.tickets = []*router.Ticket{{}}
-	call := router.Call{Shard: shard, Write: j.write, Tag: tags.only(), Ticket: j.tickets[0], Waited: j.waited(), Within: j.within(), Body: body}
+	call := router.Call{Write: j.write, Tag: tags.only(), Ticket: j.tickets[0], Waited: j.waited(), Within: j.within(), Body: body}
 	if tags.many {
-		call.Fencing, call.Tags = router.AllTags, tags.all
+		call.To, call.Fencing, call.Tags = j.items[0].where, router.AllTags, tags.all
 	}
 	call.Done = func(r router.Result) {
 		j.stream.enter(func() {

@@ -14,26 +14,19 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// unevenMap halves ranges at random, and gives each upper half an id that says nothing of its place.
-func unevenMap(t *testing.T, random *rand.Rand) cluster.Map {
-	ranges := []cluster.Range{{HashRange: cluster.AllHashes}}
+// unevenMap halves ranges at random.
+func unevenMap(random *rand.Rand) cluster.Map {
+	m := cluster.Spec{Shards: 1, Cells: 1}.Map()
 	for i := 1; i < 12; i++ {
-		lower := &ranges[random.IntN(i)]
-		upper := cluster.Range{HashRange: lower.HashRange, Shard: cluster.ShardID(40 - 3*i)}
-		lower.Last = lower.First + (lower.Last-lower.First)/2
-		upper.First = lower.Last + 1
-		ranges = append(ranges, upper)
-	}
-	m, err := cluster.NewMap(ranges)
-	if err != nil {
-		t.Fatal(err)
+		r := m.Ranges()[random.IntN(i)]
+		m = m.With(r.Shard, r.Depth+1)
 	}
 	return m
 }
 
 func TestShardsOfAnyRangesAndIDsAnswerAsOneDoes(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	single, uneven := newWorld(t, 1), worldOf(t, commandtest.NewClusterOf(unevenMap(t, random)))
+	single, uneven := newWorld(t, 1), worldOf(t, commandtest.NewClusterOf(unevenMap(random)))
 	for i := 0; i < 300 && !t.Failed(); i++ {
 		requests := []Request{one(drawCommand(random)...), one("set", "key"+strconv.Itoa(i), "v")}
 		if got, want := uneven.pipeline(requests...)[0], single.pipeline(requests...)[0]; got.Err != nil || !bytes.Equal(got.Reply, want.Reply) {
@@ -42,8 +35,8 @@ func TestShardsOfAnyRangesAndIDsAnswerAsOneDoes(t *testing.T) {
 	}
 	keys := func(w *world) command.Args {
 		w.settled()
-		k := command.Keyspace{Map: w.cluster.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-			return command.Reply(w.cluster.Shard(shard).Evaluate(cluster.Millis(time.Now().UnixMilli()), write, command.Body(args)))
+		k := command.Keyspace{Map: w.cluster.Map, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+			return command.Reply(w.cluster.Shard(w.cluster.Map().ShardOf(shard.First)).Evaluate(cluster.Millis(time.Now().UnixMilli()), write, command.Body(args)))
 		}}
 		all, err := k.Keys([]byte("*"))
 		census, _ := k.Census(false)

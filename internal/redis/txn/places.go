@@ -97,7 +97,7 @@ func (a *attempt) stepAside() {
 // pace tells the gate how a call has fared.
 func (a *attempt) pace(q *ask, r router.Result) {
 	if c := a.stream.c; q.Patience != router.Exempt {
-		c.gate.adjust(int(c.backend.Map().CellOf(q.Shard)), r.Held, a.roundBegan, c.mono())
+		c.gate.adjust(int(c.backend.Map().CellOf(q.part.shard)), r.Held, a.roundBegan, c.mono())
 	}
 }
 

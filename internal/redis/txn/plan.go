@@ -15,6 +15,9 @@ type item struct {
 	commands []placed
 	// shards are those of its keys, sorted. It has one at least.
 	shards []cluster.ShardID
+	// They are by a map of mapLen shards, in which the last of its keys is in the range where.
+	mapLen int
+	where  cluster.HashRange
 	tags   tagSet
 	size   int
 	write  bool
@@ -72,12 +75,13 @@ func (t *tagSet) only() uint64 {
 }
 
 func newItem(owners cluster.Map, r *Request) *item {
-	it := &item{Request: r, size: len(r.Watches), commands: make([]placed, len(r.Commands)), computed: r.Strayed, strayed: r.Strayed}
+	it := &item{Request: r, mapLen: owners.Len(), size: len(r.Watches), commands: make([]placed, len(r.Commands)), computed: r.Strayed, strayed: r.Strayed}
 	shardOf := func(key []byte) cluster.ShardID {
 		hash := cluster.Hash(key)
+		owner := owners.At(hash)
 		it.tags.add(hash)
-		it.shards = append(it.shards, owners.ShardOf(hash))
-		return owners.ShardOf(hash)
+		it.shards, it.where = append(it.shards, owner.Shard), owner.HashRange
+		return owner.Shard
 	}
 	for key := range command.WatchedKeys(r.Watches) {
 		shardOf(key)
@@ -164,6 +168,7 @@ func (it *item) fail(err error) {
 
 // plan is how a job's commands are shared among shards.
 type plan struct {
+	owners cluster.Map
 	// parts are in the order in which the commands name their shards. The first is the home.
 	parts   []*part
 	byShard map[cluster.ShardID]*part
@@ -176,10 +181,11 @@ type plan struct {
 // part is one shard's share.
 type part struct {
 	// index is its place in the plan.
-	index int
-	shard cluster.ShardID
-	tags  tagSet
-	share command.Share
+	index  int
+	shard  cluster.ShardID
+	hashes cluster.HashRange
+	tags   tagSet
+	share  command.Share
 	// keys are the rows that a computed job fetches.
 	keys [][]byte
 	// names are the keys that its commands name.
@@ -193,8 +199,8 @@ type source struct {
 }
 
 func newPlan(owners cluster.Map, items []*item) *plan {
-	p := &plan{byShard: map[cluster.ShardID]*part{}}
-	if slices.ContainsFunc(items, isComputed) {
+	p := &plan{owners: owners, byShard: map[cluster.ShardID]*part{}}
+	if placeBy(owners, items); slices.ContainsFunc(items, isComputed) {
 		p.all = &command.Share{}
 		p.compute(owners, items)
 		return p
@@ -257,7 +263,7 @@ func (p *plan) partOf(owners cluster.Map, hash uint64) *part {
 
 func (p *plan) partFor(shard cluster.ShardID) *part {
 	if p.byShard[shard] == nil {
-		p.byShard[shard] = &part{index: len(p.parts), shard: shard}
+		p.byShard[shard] = &part{index: len(p.parts), shard: shard, hashes: p.owners.Range(shard).HashRange}
 		p.parts = append(p.parts, p.byShard[shard])
 	}
 	return p.byShard[shard]

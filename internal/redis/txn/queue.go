@@ -68,15 +68,15 @@ func markOf(p *part) []uint64 {
 func (a *attempt) mark(p *part, keys []uint64) ask {
 	step := wire.Step{Kind: wire.Enqueue, ID: a.step.ID, Ticket: a.step.Ticket, Keys: keys}
 	a.stream.c.hint(p.shard, &step)
-	q := ask{Call: enqueueCall(p.shard, &step), part: p, take: func(router.Result) {}}
+	q := ask{Call: a.stream.c.enqueueCall(p.shard, &step), part: p, take: func(router.Result) {}}
 	if keys != nil && step.Ticket == 0 && step.Ends == nil { // nobody else waits for it yet
 		q.Patience, q.Waited = 0, a.waited()
 	}
 	return q
 }
 
-func enqueueCall(to cluster.ShardID, step *wire.Step) router.Call {
-	return router.Call{Shard: to, AtLeader: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil), Done: func(router.Result) {}}
+func (c *Coordinator) enqueueCall(to cluster.ShardID, step *wire.Step) router.Call {
+	return router.Call{To: c.backend.Map().Start(to), AtLeader: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil), Done: func(router.Result) {}}
 }
 
 // covers reports whether an attempt has marked all of a job's keys in crowded shards. Later tickets may have taken any other.
@@ -87,7 +87,7 @@ func (a *attempt) covers(j *job) bool {
 			return false
 		}
 	}
-	return true
+	return j.items[0].mapLen == a.plan.owners.Len()
 }
 
 // board has a carrier take on the jobs that have come to wait for it meanwhile.
@@ -96,7 +96,7 @@ func (a *attempt) board() {
 		return
 	}
 	if t := a.stream.c.yard.couple(a.trains[0], a.covers); t != nil {
-		owners, had := a.stream.c.backend.Map(), len(a.items)
+		owners, had := a.plan.owners, len(a.items)
 		if a.takeOn(t); a.plan.all != nil {
 			a.plan.compute(owners, a.items[had:])
 		} else {

@@ -14,7 +14,7 @@ func TestAReadThatMeetsAWriteTriesAgainWithoutLocks(t *testing.T) {
 	k := w.keysApart(2)
 	var checks atomic.Int64
 	w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
-		if call.Shard == w.shardOf(k[0]) && bytes.Contains(call.Body, []byte("_check")) && checks.Add(1) <= 2 {
+		if w.cluster.ShardOf(call) == w.shardOf(k[0]) && bytes.Contains(call.Body, []byte("_check")) && checks.Add(1) <= 2 {
 			w.value(one("incr", k[0]))
 		}
 		return false, nil

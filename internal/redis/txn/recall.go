@@ -137,7 +137,7 @@ const settlingWindow = 4096
 func always(*ask) bool { return true }
 
 func (a *attempt) settling(kind wire.StepKind, to cluster.ShardID, shards []cluster.ShardID, take func(router.Result)) ask {
-	return ask{Call: settlingCall(to, &wire.Step{Kind: kind, ID: a.step.ID, Home: a.step.Home, Cut: a.step.Cut, Shards: shards}), take: take}
+	return ask{Call: a.stream.c.settlingCall(to, &wire.Step{Kind: kind, ID: a.step.ID, Home: a.step.Home, Cut: a.step.Cut, Shards: shards}), take: take}
 }
 
 // salvage ends an attempt that has committed though it lacks some replies, or has reads that are not proved. Only those requests fail.

@@ -37,7 +37,7 @@ func TestAFailedStepOfATrainLeavesAllOrNothing(t *testing.T) {
 				w := newTimedWorld(t, 8)
 				k := w.keysApart(3)
 				w.fault = func(call router.Call, step *wire.Step) (bool, error) {
-					if step != nil && slices.Contains(c.steps, step.Kind) && (step.Kind != wire.Try || call.Shard == w.shardOf(k[2])) {
+					if step != nil && slices.Contains(c.steps, step.Kind) && (step.Kind != wire.Try || w.cluster.ShardOf(call) == w.shardOf(k[2])) {
 						return c.lands && step.Kind == wire.Try, c.err
 					}
 					return false, nil
@@ -69,7 +69,7 @@ func TestATrainWhoseReadHasChangedAppliesOnce(t *testing.T) {
 			k := w.keysApart(2 * fewReads)
 			var changed atomic.Bool
 			w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
-				if call.Shard == w.shardOf(k[0]) && bytes.Contains(call.Body, []byte("_peek")) && !changed.Swap(true) {
+				if w.cluster.ShardOf(call) == w.shardOf(k[0]) && bytes.Contains(call.Body, []byte("_peek")) && !changed.Swap(true) {
 					time.Sleep(pause)
 					w.value(one("set", k[0], "new"))
 				}

@@ -40,7 +40,7 @@ func (c *computation) finish() {
 
 // timeIn returns a time of the commands on the scale of a part's shard.
 func (a *attempt) timeIn(p *part, c *command.Computed, t cluster.Millis) cluster.Millis {
-	return c.Shifts.At(a.stream.c.backend.Map().Span(p.shard).Lo, t)
+	return c.Shifts.At(a.plan.owners.Span(p.shard).Lo, t)
 }
 
 // awaitExpiry stages once some shards have logged the latest expiry that the commands relied on. Until then the key's

@@ -131,6 +131,7 @@ func (s *Stream) start(r *run) {
 	if r.job != nil {
 		r.job.leavePlaces()
 	}
+	placeBy(s.c.backend.Map(), r.items)
 	r.items = r.items[:s.batchLen(r.items)]
 	batch := slices.DeleteFunc(slices.Clone(r.items), func(it *item) bool { return it.ended })
 	if len(batch) == 0 {
@@ -251,6 +252,10 @@ func (j *job) refused(shard cluster.ShardID, err error) { j.refusedBy(failures{{
 // refusedBy ends a job that some shards have failed. Unless it may have taken effect, the other shards' requests go on.
 func (j *job) refusedBy(all failures) {
 	c := j.stream.c
+	if all = slices.DeleteFunc(slices.Clone(all), failure.isSplit); len(all) == 0 {
+		j.regroup()
+		return
+	}
 	for _, f := range all {
 		if !j.run.left() {
 			j.blame(f.shard)

@@ -18,7 +18,7 @@ func TestCrowdedPipelinesGoTogetherInOrderAndFailAlone(t *testing.T) {
 	w := newWorld(t, 16)
 	k := w.keysApart(counters + 1)
 	w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
-		if call.Shard == w.shardOf(k[counters]) {
+		if w.cluster.ShardOf(call) == w.shardOf(k[counters]) {
 			return false, errRefused
 		}
 		return false, nil

@@ -11,6 +11,7 @@
 //	gate.go      the lines in which jobs wait for a cell or for memory
 //	places.go    which of those a job needs, and when
 //	shards.go    the shards that are crowded, or do not answer
+//	regroup.go   what follows a split
 //	attempt.go   one attempt's rounds
 //	queue.go     those that draw a ticket
 //	compute.go   those of an attempt whose commands need keys of several shards
@@ -41,6 +42,7 @@ var errNotUnderstood = notApplied("the gateway and a node do not understand each
 
 // Backend carries calls to the shards. It never calls a Done or a Slow from within these methods.
 type Backend interface {
+	// Map is the latest.
 	Map() cluster.Map
 	// Format is the highest that a node has reported.
 	Format() cluster.Format

@@ -220,8 +220,8 @@ func TestManyShardsAnswerAsOneDoes(t *testing.T) {
 			t.Errorf("seed %d: %d keys, want %d", seed, got, want)
 		}
 		census := func(w *world) string {
-			return fmt.Sprint(command.Keyspace{Map: w.cluster.Map(), Ask: func(shard cluster.ShardID, write bool, args command.Args) (resp.Value, error) {
-				return command.Reply(w.cluster.Shard(shard).Evaluate(cluster.Millis(time.Now().UnixMilli()), write, command.Body(args)))
+			return fmt.Sprint(command.Keyspace{Map: w.cluster.Map, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+				return command.Reply(w.cluster.Shard(w.cluster.Map().ShardOf(shard.First)).Evaluate(cluster.Millis(time.Now().UnixMilli()), write, command.Body(args)))
 			}}.Census(false))
 		}
 		if got, want := census(sharded), census(single); got != want {
@@ -279,7 +279,7 @@ func TestAReadNoticesAKeyThatCameAndWent(t *testing.T) {
 		turn.Lock()
 		defer turn.Unlock()
 		reads.Add(1)
-		if call.Shard == w.shardOf(k[0]) {
+		if w.cluster.ShardOf(call) == w.shardOf(k[0]) {
 			w.value(multi("del "+k[0], "set "+k[1]+" v"))
 		} else {
 			w.value(multi("del "+k[1], "set "+k[0]+" v"))
@@ -340,7 +340,7 @@ func moveOnlyUsedRows(t *testing.T) {
 func (w *world) watch(keys ...string) []byte {
 	tokens, err := command.Watch(0, command.Words(keys...), func(tag uint64, write bool, body []byte) ([]byte, error) {
 		done := make(chan []byte)
-		w.cluster.Submit(router.Call{Shard: w.cluster.Map().ShardOf(tag), Write: write, Body: body, Done: func(r router.Result) { done <- r.Body }})
+		w.cluster.Submit(router.Call{Tag: tag, Write: write, Body: body, Done: func(r router.Result) { done <- r.Body }})
 		return <-done, nil
 	})
 	if err != nil {
@@ -455,7 +455,7 @@ func TestEachRequestOfAPipelineFailsAlone(t *testing.T) {
 	w.value(one("mset", k[0], "parked", k[1], large))
 	w.settled()
 	w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
-		if call.Write && call.Shard == w.shardOf(k[0]) {
+		if call.Write && w.cluster.ShardOf(call) == w.shardOf(k[0]) {
 			return false, errRefused
 		}
 		return false, nil

@@ -31,10 +31,10 @@ type Options struct {
 	MaxBytes int
 }
 
-// Key is something to wait for: a watch's shard and body.
+// Key is something to wait for: the hash of a watch's tag, and its body.
 type Key struct {
-	Shard cluster.ShardID
-	Body  []byte
+	Tag  uint64
+	Body []byte
 }
 
 func (k *Key) bytes() int { return PlaceBytes/2 + len(k.Body) }
@@ -203,7 +203,7 @@ func (ls *Lines) unseat(s *Seat) {
 
 // watch sends a line's next watch, or ends the line if nobody waits.
 func (ls *Lines) watch(l *line) {
-	call := router.Call{Shard: l.Shard, Body: l.Body, Watch: wire.WatchToTake(l.takes), Done: func(r router.Result) { ls.hear(l, r) }}
+	call := router.Call{To: cluster.Point(l.Tag), Body: l.Body, Watch: wire.WatchToTake(l.takes), Done: func(r router.Result) { ls.hear(l, r) }}
 	switch {
 	case l.seats.Len() == 0:
 		delete(ls.lines, string(l.Body))

@@ -145,6 +145,11 @@ func (c *Cluster) Spec() cluster.Spec {
 // Map returns which shard owns each hash.
 func (c *Cluster) Map() cluster.Map { return c.owners }
 
+// ShardOf returns the shard that a call goes to.
+func (c *Cluster) ShardOf(call router.Call) cluster.ShardID {
+	return c.owners.ShardOf(call.Hashes().First)
+}
+
 // Format returns the first shard's. Change a shard's only while no call is under way.
 func (c *Cluster) Format() cluster.Format { return c.shards[0].Format }
 

@@ -31,8 +31,9 @@ func (c *Cluster) run(call router.Call) {
 		return
 	}
 	var again []router.Call
-	c.locks[call.Shard].Lock()
-	s := c.shards[call.Shard]
+	id := c.ShardOf(call)
+	c.locks[id].Lock()
+	s := c.shards[id]
 	now := cluster.Millis(time.Now().UnixMilli()) - s.Lead
 	var reply []byte
 	s.Last.Blocked = nil
@@ -45,23 +46,23 @@ func (c *Cluster) run(call router.Call) {
 		riders := txns.Riders(step)
 		moved := s.turns.Take(step, 0) || slices.ContainsFunc(riders, s.txns.Awaits)
 		for i := range riders {
-			c.step(call.Shard, now, &riders[i], nil)
+			c.step(id, now, &riders[i], nil)
 		}
 		if s.turns.Holds(step) {
 			s.Last.Blocked = eval.AllLocks
 		} else {
-			reply = c.step(call.Shard, now, step, riders)
+			reply = c.step(id, now, step, riders)
 		}
 		if moved || s.Last.Blocked == nil {
-			again, c.blocked[call.Shard] = c.blocked[call.Shard], nil
+			again, c.blocked[id] = c.blocked[id], nil
 		}
 	}
 	blocked := s.Last.Blocked != nil
 	if blocked {
-		c.blocked[call.Shard] = append(c.blocked[call.Shard], call)
+		c.blocked[id] = append(c.blocked[id], call)
 	}
-	c.locks[call.Shard].Unlock()
-	if c.forward(call.Shard); !blocked {
+	c.locks[id].Unlock()
+	if c.forward(id); !blocked {
 		call.Done(router.Result{Body: reply})
 	}
 	for _, call := range again {
@@ -115,5 +116,5 @@ func (c *Cluster) settle(id cluster.ShardID, txn *txns.Txn) {
 }
 
 func (c *Cluster) send(e wire.Errand) {
-	go c.run(router.Call{Shard: e.To, Write: true, Body: e.Step, Done: func(router.Result) {}})
+	go c.run(router.Call{To: c.owners.Start(e.To), Write: true, Body: e.Step, Done: func(router.Result) {}})
 }

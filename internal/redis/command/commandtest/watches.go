@@ -11,8 +11,9 @@ import (
 // watch polls for what a call waits for, until it lapses.
 func (c *Cluster) watch(call router.Call, left time.Duration) {
 	const pause = 2 * time.Millisecond
-	c.locks[call.Shard].Lock()
-	s := c.shards[call.Shard]
+	id := c.ShardOf(call)
+	c.locks[id].Lock()
+	s := c.shards[id]
 	s.Evaluate(cluster.Millis(time.Now().UnixMilli())-s.Lead, false, call.Body)
 	things := s.Last.Ready
 	if s.Last.Unfinished {
@@ -20,7 +21,7 @@ func (c *Cluster) watch(call router.Call, left time.Duration) {
 	} else if call.Watch != wire.WatchToRead {
 		things = min(things, call.Watch.Takes())
 	}
-	c.locks[call.Shard].Unlock()
+	c.locks[id].Unlock()
 	if things > 0 || left <= 0 || call.Watch == wire.WatchNoMore {
 		call.Done(router.Result{Body: wire.AppendReady(nil, things)})
 	} else {
