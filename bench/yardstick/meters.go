@@ -21,7 +21,8 @@ import (
 type process struct {
 	PID              int
 	Role, Addr, HTTP string
-	counters         []int // of system calls, one for each thread
+	counters         []int   // of system calls, one for each thread
+	busy             float64 // as its metrics last said
 }
 
 // usage is what some processes have used. CPU is in microseconds. What cannot be counted is zero.
@@ -33,6 +34,9 @@ type reading struct {
 	Packets, Bytes  float64
 	// Datagrams and Segments are the packets that went by UDP, and those of TCP that carried data.
 	Datagrams, Segments float64
+	// Load is the CPU of the clients, and Busy the seconds for which each node's one thread has worked.
+	Load float64
+	Busy []float64
 }
 
 func (u usage) minus(v usage) usage {
@@ -40,7 +44,14 @@ func (u usage) minus(v usage) usage {
 }
 
 func (r reading) minus(q reading) reading {
-	return reading{r.Nodes.minus(q.Nodes), r.Gateways.minus(q.Gateways), r.Packets - q.Packets, r.Bytes - q.Bytes, r.Datagrams - q.Datagrams, r.Segments - q.Segments}
+	busy := slices.Clone(r.Busy)
+	for i := range busy {
+		busy[i] -= q.Busy[i]
+	}
+	return reading{
+		r.Nodes.minus(q.Nodes), r.Gateways.minus(q.Gateways), r.Packets - q.Packets, r.Bytes - q.Bytes, r.Datagrams - q.Datagrams, r.Segments - q.Segments,
+		r.Load - q.Load, busy,
+	}
 }
 
 func (s *store) read() (r reading, err error) {
@@ -49,15 +60,21 @@ func (s *store) read() (r reading, err error) {
 		_, err = fmt.Sscan(counts, &r.Bytes, &r.Packets)
 	}
 	r.Datagrams, r.Segments = netCounter("snmp", "OutDatagrams"), netCounter("netstat", "TCPOrigDataSent")
+	var own usage
+	err = errors.Join(err, (&process{PID: os.Getpid()}).addCPU(&own))
+	r.Load = own.CPU
 	r.leaveOutClients()
 	// The quick readings come first, so that they are nearly of one moment.
-	for _, add := range []func(*process, *usage) error{(*process).addCPU, (*process).addCalls, (*process).addSwitches, (*process).addAllocations} {
+	for _, add := range []func(*process, *usage) error{(*process).addCPU, (*process).addCalls, (*process).addSwitches, (*process).addMetrics} {
 		for _, p := range s.nodes {
 			err = errors.Join(err, add(p, &r.Nodes))
 		}
 		for _, p := range s.gateways {
 			err = errors.Join(err, add(p, &r.Gateways))
 		}
+	}
+	for _, p := range s.nodes {
+		r.Busy = append(r.Busy, p.busy)
 	}
 	return r, err
 }
@@ -144,12 +161,13 @@ func (p *process) addSwitches(u *usage) error {
 	return nil
 }
 
-func (p *process) addAllocations(u *usage) error {
+func (p *process) addMetrics(u *usage) error {
 	if p.HTTP == "" {
 		return nil
 	}
 	page, err := p.get("/metrics")
 	u.Allocations += numberAfter(page, "\ngo_memstats_mallocs_total ")
+	p.busy = numberAfter(page, "\nspotkv_node_busy_seconds_total ")
 	return err
 }
 
