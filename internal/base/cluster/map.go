@@ -46,6 +46,7 @@ type Map struct {
 	pages      []*[pageRoots]*branch
 	spec       Spec
 	count, ids uint32
+	version    uint32
 }
 
 const pageRoots = 64
@@ -79,6 +80,9 @@ func (m Map) Root(shard ShardID) ShardID { return m.spec.Root(shard) }
 
 // Len counts the shards.
 func (m Map) Len() int { return int(m.count) }
+
+// Version tells apart the maps that one holder has had in turn, if their ranges differ.
+func (m Map) Version() uint32 { return m.version }
 
 // IDs is above every id, for tables that are indexed by it.
 func (m Map) IDs() int { return int(m.ids) }
@@ -158,7 +162,8 @@ func (m Map) With(shard ShardID, depth Depth) Map {
 	if !m.spec.Valid(shard, depth) || m.Range(shard).Depth >= depth {
 		return m
 	}
-	for b := m.unshare(shard); b.Depth < depth; b = &b.halves[m.spec.turns(shard)>>b.Depth&1] {
+	m.version++
+	for b := m.unshare(shard, depth); b.Depth < depth; b = &b.halves[m.spec.turns(shard)>>b.Depth&1] {
 		lower, upper := b.Halves()
 		child := m.spec.Child(b.Shard, b.Depth)
 		b.halves = &[2]branch{{Range: Range{lower, b.Shard, b.Cell, b.Depth + 1}}, {Range: Range{upper, child, b.Cell, b.Depth + 1}}}
@@ -167,22 +172,32 @@ func (m Map) With(shard ShardID, depth Depth) Map {
 	return m
 }
 
+// Undone returns the map without a shard's splits from a depth on, and so without the shards that came of them. The map must have the shard, and the depth be Valid.
+func (m Map) Undone(shard ShardID, depth Depth) Map {
+	for range m.Over(m.spec.Hashes(shard, depth)) {
+		m.count--
+	}
+	m.unshare(shard, depth).halves = nil
+	m.count, m.version = m.count+1, m.version+1
+	return m
+}
+
 // WithCell returns the map once a shard, which it must have, is in a cell.
 func (m Map) WithCell(shard ShardID, cell CellID) Map {
 	if m.CellOf(shard) != cell {
-		m.unshare(shard).Cell = cell
+		m.unshare(shard, math.MaxUint8).Cell = cell
 	}
 	return m
 }
 
-// unshare gives the map its own copy of the way to a shard's Range, and returns the end of that.
-func (m *Map) unshare(shard ShardID) *branch {
+// unshare gives the map its own copy of the way to a shard's Range, down to some depth at most, and returns the end of that.
+func (m *Map) unshare(shard ShardID, depth Depth) *branch {
 	root := m.Root(shard)
 	b := new(**m.tree(root))
 	m.pages = slices.Clone(m.pages)
 	m.pages[root/pageRoots] = new(*m.pages[root/pageRoots])
 	*m.tree(root) = b
-	for turns := m.spec.turns(shard); b.halves != nil; turns >>= 1 {
+	for turns := m.spec.turns(shard); b.halves != nil && b.Depth < depth; turns >>= 1 {
 		b.halves = new(*b.halves)
 		b = &b.halves[turns&1]
 	}

@@ -50,7 +50,7 @@ func (d *directory) takePlanned(routes []wire.Route) {
 
 func (d *directory) takeRoute(route *wire.Route) {
 	s := d.shards[route.Shard]
-	if len(route.Voters) > 0 {
+	if d.forgetLostSplits(route); len(route.Voters) > 0 {
 		was := s.voters
 		if clear(s.voters[copy(s.voters[:], route.Voters):]); s.voters != was {
 			s.refusals, s.leaderless = refusals{}, 0
@@ -70,7 +70,7 @@ func (d *directory) takeRoute(route *wire.Route) {
 // forward only if no voter is left to ask, since any of them knows more than the planner, and only once.
 func (d *directory) hurryMap(id cluster.ShardID) {
 	s, c := d.shards[id], d.cellOf(id)
-	if s.heldAt == 0 {
+	if d.seekElsewhere(s); s.heldAt == 0 {
 		if len(c.held) == wire.MaxRoutesWanted {
 			return
 		}

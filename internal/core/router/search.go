@@ -19,6 +19,7 @@ func (d *directory) search(id cluster.ShardID, voterAnswers bool) *peer {
 	if plannerAnswers := c.missed <= 1; plannerAnswers && (s.routed || !c.mapped) {
 		return nil
 	}
+	c = d.cellToSearch(s)
 	for range c.peers {
 		s.searched++
 		if p := c.peers[(uint(id)+uint(s.searched))%uint(len(c.peers))]; !p.Gone && d.fleet.answers(p) {

@@ -9,6 +9,8 @@ import (
 
 // shard is what the router knows of one shard.
 type shard struct {
+	id cluster.ShardID
+	// cell is that of its last known leader.
 	cell *cell
 	// leader is the best opinion so far, or zero. It was given in term.
 	leader cluster.NodeID
@@ -24,6 +26,8 @@ type shard struct {
 	// lastHeld is when it last held one at all. unchecked means that this came after a pause, and that the planner has not been heard on it since.
 	lastHeld  time.Duration
 	unchecked bool
+	// seekAt is when other cells may next be asked for it.
+	seekAt time.Duration
 	// turn is the position of the voter to ask when the leader will not do.
 	turn uint8
 	// leaderless counts the answers in a row that named no leader, and searched the
@@ -106,7 +110,9 @@ func (d *directory) learnLeader(s *shard, term uint64, leader cluster.NodeID) {
 	if term < s.term && s.leader != 0 {
 		return
 	}
-	s.leader, s.term = leader, term
+	if s.leader, s.term = leader, term; d.grown() {
+		d.followLeader(s)
+	}
 	if leader == 0 || term <= s.ledTerm {
 		return
 	}

@@ -28,16 +28,29 @@ func (d *directory) learnDepth(id cluster.ShardID, depth cluster.Depth) bool {
 	d.setOwners(d.owners.With(id, depth))
 	for part := range d.owners.Over(whole.HashRange) {
 		if d.shards[part.Shard] == nil {
-			d.shards[part.Shard] = d.shards[whole.Shard].child()
+			d.shards[part.Shard] = d.shards[whole.Shard].child(part.Shard)
 		}
 	}
 	return d.owners.Has(id)
 }
 
+// forgetLostSplits takes a rebuilt shard's word on its depth. A recovery that finds no trace of a split, with both halves lost, brings back the whole.
+// If the word is merely old, the router is told of the split again.
+func (d *directory) forgetLostSplits(route *wire.Route) {
+	if route.Epoch >= cluster.RecoveryLeap && route.Depth < d.owners.Range(route.Shard).Depth && d.spec.Valid(route.Shard, route.Depth) {
+		d.setOwners(d.owners.Undone(route.Shard, route.Depth))
+	}
+}
+
+// rangeOf is for the router's own calls, which keep to a shard even if that has been forgotten.
+func (d *directory) rangeOf(id cluster.ShardID) *cluster.Range {
+	return &cluster.Range{Shard: id, Depth: d.owners.Range(id).Depth}
+}
+
 // child returns the best guess at a shard that comes from this one. A router that is still fetching
 // the map does not count that as a route, since the split may be long past.
-func (s *shard) child() *shard {
-	child := &shard{cell: s.cell, leader: s.leader, voters: s.voters, lead: s.lead, leadAt: s.leadAt, routed: s.routed && s.cell.mapped}
+func (s *shard) child(id cluster.ShardID) *shard {
+	child := &shard{id: id, cell: s.cell, leader: s.leader, voters: s.voters, lead: s.lead, leadAt: s.leadAt, routed: s.routed && s.cell.mapped}
 	if s.cell.shards++; child.routed {
 		s.cell.routed++
 	}

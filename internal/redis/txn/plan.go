@@ -15,12 +15,12 @@ type item struct {
 	commands []placed
 	// shards are those of its keys, sorted. It has one at least.
 	shards []cluster.ShardID
-	// They are by a map of mapLen shards, in which the last of its keys is in the range where.
-	mapLen int
-	where  cluster.HashRange
-	tags   tagSet
-	size   int
-	write  bool
+	// They are by the map with mapVersion, in which the last of its keys is in the range where.
+	mapVersion uint32
+	where      cluster.HashRange
+	tags       tagSet
+	size       int
+	write      bool
 	// computed means that one of its commands needs keys of several shards together.
 	computed bool
 	// strayed means that it is computed, and that its scripts may use any key.
@@ -75,7 +75,7 @@ func (t *tagSet) only() uint64 {
 }
 
 func newItem(owners cluster.Map, r *Request) *item {
-	it := &item{Request: r, mapLen: owners.Len(), size: len(r.Watches), commands: make([]placed, len(r.Commands)), computed: r.Strayed, strayed: r.Strayed}
+	it := &item{Request: r, mapVersion: owners.Version(), size: len(r.Watches), commands: make([]placed, len(r.Commands)), computed: r.Strayed, strayed: r.Strayed}
 	shardOf := func(key []byte) cluster.ShardID {
 		hash := cluster.Hash(key)
 		owner := owners.At(hash)

@@ -87,7 +87,7 @@ func (a *attempt) covers(j *job) bool {
 			return false
 		}
 	}
-	return j.items[0].mapLen == a.plan.owners.Len()
+	return j.items[0].mapVersion == a.plan.owners.Version()
 }
 
 // board has a carrier take on the jobs that have come to wait for it meanwhile.

@@ -10,12 +10,12 @@ import (
 // A plan keeps to the map that it was made by, and its calls name their shards' whole ranges. So one that meets a split is refused
 // for good, like any try that finds a lock. The attempt is given up as usual, and the batch begins again by the new map.
 
-// placeBy finds the shards of some items anew, if they are by another map. Shards only ever get more.
+// placeBy finds the shards of some items anew, if they are by another map.
 func placeBy(owners cluster.Map, items []*item) {
 	for _, it := range items {
-		if it.mapLen != owners.Len() {
+		if it.mapVersion != owners.Version() {
 			anew := newItem(owners, it.Request)
-			it.mapLen, it.where, it.commands, it.shards, it.computed = anew.mapLen, anew.where, anew.commands, anew.shards, it.computed || anew.computed
+			it.mapVersion, it.where, it.commands, it.shards, it.computed = anew.mapVersion, anew.where, anew.commands, anew.shards, it.computed || anew.computed
 		}
 	}
 }
