@@ -46,13 +46,7 @@ func (w *world) span(shard cluster.ShardID) rows.Span {
 
 // shardOf returns the shard that owns a key by now.
 func (w *world) shardOf(key string) cluster.ShardID {
-	hash := cluster.Hash([]byte(key))
-	for _, child := range w.splits.children {
-		if w.spec.Hashes(child, w.splits.depths[child]).Has(hash) {
-			return child
-		}
-	}
-	return w.spec.RootAt(hash)
+	return w.owners.ShardOf(cluster.Hash([]byte(key)))
 }
 
 // keepSplitting orders splits every second or so, whatever else goes on, until faults stop.
@@ -120,7 +114,7 @@ func (w *world) noteDepth(shard cluster.ShardID, depth cluster.Depth) {
 		s.children, s.depths[child], s.left = append(s.children, child), w.spec.BornAt(child), s.left-1
 		w.ledger(child).inherit(w.ledger(shard))
 	}
-	s.depths[shard] = depth
+	s.depths[shard], w.owners = depth, w.owners.With(shard, depth)
 	for _, k := range slices.Concat(w.traffic.keys, w.ballast) {
 		k.shard = w.shardOf(k.name)
 	}
