@@ -20,6 +20,7 @@ const Format5 Format = 5
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 //   - keys that hold streams
 //   - the atlas's word on growth, and cells that are added
+//   - packed reports
 //   - splits: the depth in configurations, requests and routes, and tables that several shards share
 //   - commands across shards that run beside their data, and scripts that use undeclared tags
 //   - commits and acknowledgements that go by way of a relay

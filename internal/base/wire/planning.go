@@ -33,6 +33,8 @@ type Report struct {
 	Resigned []cluster.ShardID `cbor:"6,keyasint,omitempty"`
 	// Strays are replicas on the node that have long been without a leader.
 	Strays []Stray `cbor:"7,keyasint,omitempty"`
+	// Packed may stand for Shards and Strays: see Unpacked.
+	Packed []byte `cbor:"50,keyasint,omitempty"`
 	// Halted are the shards for which it takes no request, on a planner's word.
 	Halted []cluster.ShardID `cbor:"40,keyasint,omitempty"`
 	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.

@@ -137,7 +137,7 @@ func (q *fetches) tick() time.Duration {
 	q.next = never
 	q.evictSpares()
 	q.queue = slices.DeleteFunc(q.queue, func(f *fetch) bool {
-		unwanted := q.now.Mono-f.ordered > fetchExpiry || !q.host.Wants(&f.Fetch)
+		unwanted := q.now.Mono-f.ordered > expiryOf(&f.Fetch) || !q.host.Wants(&f.Fetch)
 		orphaned := q.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)
 		switch {
 		case unwanted || orphaned:

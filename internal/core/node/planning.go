@@ -72,6 +72,9 @@ func (n *Node) onReport(from cluster.NodeID, report *wire.Report) {
 	if p == nil {
 		return
 	}
+	if report = report.Unpacked(); report == nil {
+		return
+	}
 	n.planning.keys.Observe(n.now.Mono, from, report)
 	if ack := p.Observe(from, report); ack != nil {
 		n.send(from, ack)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
@@ -52,9 +54,17 @@ func (q *fetches) evictSpares() {
 	}
 	for _, f := range q.queue {
 		if replica.OrdersSpare(&f.Fetch) {
-			f.ordered = -fetchExpiry
+			f.ordered = -expiryOf(&f.Fetch)
 		}
 	}
 	replica.DropSpares(q.host, needed-room)
 	q.space.measure()
+}
+
+// expiryOf returns how long an order holds. Those for spare copies are repeated less often.
+func expiryOf(order *wire.Fetch) time.Duration {
+	if replica.OrdersSpare(order) {
+		return 3 * fetchExpiry
+	}
+	return fetchExpiry
 }

@@ -131,7 +131,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return step{class: class, why: whyZoneAway}
 	case promotable && to == s.nodes[first(s.standby)]:
 		return p.promoteFor(s, voter)
-	case s.useless != 0:
+	case s.useless != 0 && (to != nil || !s.leavesAnyway(s.useless)):
 		return step{class: class, order: s.drop(s.useless)}
 	case to == nil && s.standbyInTheWay():
 		return step{class: class, order: s.drop(s.lapsed)}
@@ -145,6 +145,13 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return step{class: class}
 	}
 	return step{class: class, order: opening.order(to, s.idOf(s.replacedBy(to)))}
+}
+
+// leavesAnyway reports whether the first of some learners is doomed, in a shard that is down to its last copies.
+// Dropping it would cost a source, and the time of a leader that may have thousands of shards to park.
+func (s *shard) leavesAnyway(learners cluster.MemberSet) bool {
+	m := s.nodes[first(learners)]
+	return s.safe < cluster.SavePools && m.Doomed() && m.cond == leaving
 }
 
 // relieve moves a voter off a full machine for a shard that stays short: the full machine's own pool may have room.

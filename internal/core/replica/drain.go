@@ -55,7 +55,7 @@ func (r *Replica) carryOut(work *consensus.Work) {
 	r.sendRaft(work)
 	work.Logged(func(m wire.ShardMessage) {
 		if m.Kind == wire.VoteReply {
-			m.Hint = r.election.asker
+			m.Hint, r.election.voted = r.election.asker, r.now()
 		}
 		if m.Leisurely = r.leisurely && m.Kind == wire.AppendReply && !m.Reject; !m.Leisurely {
 			r.host.wal.Hurry(r.lastBatch)
@@ -112,6 +112,9 @@ func (r *Replica) writeRecord(entries []*raftpb.Entry) {
 func (r *Replica) keepPromise() {
 	p := r.promises[0]
 	r.promises = fifo.Drop(r.promises, 1)
+	if p.message.Kind == wire.VoteReply {
+		r.election.voteSynced = r.now()
+	}
 	switch m := &p.message; {
 	case p.endsDoubt:
 		r.voice.endDoubt(func(nonce uint64) bool { return nonce == r.voice.doubt })

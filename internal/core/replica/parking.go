@@ -38,6 +38,38 @@ func (h *Host) takenWithin(p *roster.Peer, d time.Duration) bool {
 	return h.deadline(p) <= h.time.Add(d)
 }
 
+// lastCall watches the deadlines for all of a node's leaders, which sleep until it wakes them.
+// If each watched for itself, those that wait or have parked would take the processor from those that are parking.
+type lastCall struct {
+	// called are the machines that are written off, and shutdown is whether that was in a shutdown.
+	called   []cluster.NodeID
+	shutdown bool
+	// near means that one is, or may be before the next upkeep or two.
+	near bool
+}
+
+func (c *lastCall) tick(h *Host) {
+	before := *c
+	*c = lastCall{}
+	for _, p := range h.Roster.Peers() {
+		if p.Silent() || !h.takenWithin(p, parkAhead+2*slowInterval) {
+			continue
+		}
+		if c.near = true; h.takenWithin(p, parkAhead) {
+			c.called = append(c.called, p.ID)
+		}
+	}
+	c.shutdown = c.called != nil && shuttingDown(h)
+	news := slices.DeleteFunc(slices.Clone(c.called), func(id cluster.NodeID) bool {
+		return c.shutdown == before.shutdown && slices.Contains(before.called, id)
+	})
+	for i := 0; i < len(h.ordered) && len(news) > 0; i++ {
+		if l := h.ordered[i].leader; l != nil && slices.ContainsFunc(news, func(id cluster.NodeID) bool { return l.config().On(id) != nil }) {
+			l.reconsider()
+		}
+	}
+}
+
 // shuttingDown reports whether every machine is to stop, and this one on a mere signal. They may all return, and a shard
 // that was left to the last few would then depend on those. If they do not return, its last copies are salvaged.
 func shuttingDown(h *Host) bool {

@@ -15,7 +15,7 @@ import (
 // configuration that changes nothing, on the links, disks and processors that parking will need.
 
 const (
-	// maxParkings is how many shards park at once, and so how many rehearse. With all at once, the queues would outgrow every timeout.
+	// maxParkings is how many shards park at once, unless they are late, and so how many rehearse. With all at once, the queues would outgrow every timeout.
 	maxParkings = 32
 	// rehearsalGap is the time between rehearsals. Nodes take them at the same moments, as they will park.
 	rehearsalGap = 2 * time.Second
@@ -34,8 +34,15 @@ type parkingLine struct {
 	// waiting are in order. The first few are due, and start as others finish.
 	waiting, due, running []parkingTurn
 	rehearsal             rehearsal
+	lastCall              lastCall
+	window                window
 	next                  time.Duration
+	// begun counts the turns since the line was last empty.
+	begun int
 }
+
+// watching reports whether it needs every lazy tick.
+func (p *parkingLine) watching() bool { return len(p.waiting) > 0 || p.lastCall.near }
 
 type parkingTurn struct {
 	l *leader
@@ -61,7 +68,12 @@ func (p *parkingLine) plan(h *Host) {
 	}
 	p.rehearsal.begin(h, p.waiting)
 	slices.SortStableFunc(p.waiting, func(a, b parkingTurn) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.hope, b.hope)) })
-	start, takes := never, 2*h.Roster.SuspicionTimeout() // six round trips
+	if len(p.waiting) == 0 {
+		p.begun, p.window = 0, 0
+	}
+	// The last takes six round trips. A line that has begun keeps half of each turn's time in hand, so it
+	// runs up to twice as fast as it must, and a pace that falls later finds little left to do.
+	start, takes := never, 2*h.Roster.SuspicionTimeout()+time.Duration(p.begun)*p.rehearsal.pace/2
 	for i, turn := range slices.Backward(p.waiting) {
 		if start = min(start, turn.at-parkedAhead-takes); start <= p.next {
 			p.due = p.waiting[:i+1]
@@ -76,14 +88,18 @@ func (p *parkingLine) advance(now time.Duration) {
 	p.rehearsal.measure(now)
 	p.running = slices.DeleteFunc(p.running, func(turn parkingTurn) bool {
 		l := turn.l
-		return l.r.leader != l || now-turn.began >= stuckAfter || (l.mayChange() && l.parking == 0 && !l.config().Joint())
+		ended := l.r.leader != l || now-turn.began >= stuckAfter || (l.mayChange() && l.parking == 0 && !l.config().Joint())
+		if ended {
+			p.window.note(now-turn.began, maxParkings, len(p.due), turn.at-parkedAhead-now)
+		}
+		return ended
 	})
-	for ; len(p.due) > 0 && len(p.running) < maxParkings; p.due = p.due[1:] {
+	for ; len(p.due) > 0 && len(p.running) < p.window.over(maxParkings); p.due = p.due[1:] {
 		if turn := p.due[0]; turn.l.r.leader == turn.l {
 			// Voters that go moments later go with them, or the shard would shrink in two or three steps.
 			turn.l.writtenOff, turn.began = turn.at+parkAhead, now
 			turn.l.reconsider()
-			p.running = append(p.running, turn)
+			p.running, p.begun = append(p.running, turn), p.begun+1
 		}
 	}
 }

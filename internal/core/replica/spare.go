@@ -14,7 +14,7 @@ import (
 // spare copy to one more, of any pool. A parked shard acknowledges no write, so the copy is made once, and has them all.
 // While its voter answers and stays, it ranks behind every rescue, and gives up its room to anything else.
 
-// spareOrderInterval is longer than that of other orders, since thousands of shards may repeat theirs for hours.
+// spareOrderInterval is the least time between two orders. Thousands of shards may repeat theirs for hours, so they sleep until upkeep.
 const spareOrderInterval = 3 * move.OrderInterval
 
 // sparing is a replica's side of that.
@@ -39,15 +39,15 @@ func isLone(r *Replica) bool {
 		!slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return m.ID != r.ID() && keeps(h.Roster.Get(m.Node)) })
 }
 
-// tick repeats the order to the best machine that has not refused, and returns how often it needs more.
-func (s *sparing) tick(r *Replica) activity {
+// tick repeats the order to the best machine that has not refused.
+func (s *sparing) tick(r *Replica) {
 	h := r.host
 	if !isLone(r) {
 		*s = sparing{}
-		return quiesced
+		return
 	}
 	if h.now < s.next {
-		return dozing
+		return
 	}
 	if s.next == 0 || s.end.Index < r.leader.serving.LastWrite() {
 		s.end = r.log.end()
@@ -56,14 +56,21 @@ func (s *sparing) tick(r *Replica) activity {
 	heirs := s.search.heirs(h.Roster, r.shard, &r.state.Config, cluster.Someday-1, 1)
 	if len(heirs) == 0 {
 		s.search.refused = nil
-		return dozing
+		return
 	}
 	h.Roster.Check(heirs[0].ID)
 	h.Out.Control(heirs[0].Contact(), &wire.Fetch{
 		Shard: r.shard, Depth: r.state.Config.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: s.end, Bytes: r.state.Ledger.Bytes, Skipped: r.state.Config.Skipped,
 		Urgency: wire.Urgency{Safe: spareUrgency}, Sources: []cluster.NodeID{h.self().ID},
 	})
-	return dozing
+}
+
+// onAnswer turns to the next machine after a refusal.
+func (s *sparing) onAnswer(r *Replica, by cluster.NodeID, refuses bool) {
+	if s.search.onAnswer(by, refuses); refuses && s.next != 0 {
+		s.next = r.now()
+		r.doze()
+	}
 }
 
 // spareUrgency is that of a shard which lacks only its fifth voter.

@@ -236,7 +236,7 @@ func (t *handover) abandon() {
 
 func (t *handover) end() {
 	if t.stage != 0 {
+		t.r.host.transfers.end(t.r.host, &t.transfer)
 		t.stage = 0
-		t.r.host.transfers.running--
 	}
 }

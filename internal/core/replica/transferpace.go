@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxTransfers bounds a node's leadership transfers at one time. Each pauses its shard
+	// maxTransfers bounds a node's leadership transfers at one time, unless they are late. Each pauses its shard
 	// for as long as the whole group takes, so small groups keep the pause short.
 	maxTransfers = 16
 	// hintedTime is for the leadership transfers after a hint or a drain. A whole pool may get a hint at once.
@@ -20,6 +20,7 @@ const (
 // transfers paces the leadership transfers of a whole node.
 type transfers struct {
 	running int
+	window  window
 	waiting []*Replica
 	// mostWaiting is the longest that waiting has been since the node was last fit to lead.
 	mostWaiting int
@@ -33,7 +34,7 @@ type transfers struct {
 // admitTransfer reports whether a leader may start one now, and otherwise has it reconsider when it may.
 func (h *Host) admitTransfer(r *Replica, awaited bool) bool {
 	line := &h.transfers
-	if line.running >= maxTransfers || (h.now < line.next && !awaited && (h.now != line.turnAt || !line.turn.takes(r))) {
+	if line.running >= line.window.over(maxTransfers) || (h.now < line.next && !awaited && (h.now != line.turnAt || !line.turn.takes(r))) {
 		h.awaitTransfer(r)
 		return false
 	}
@@ -49,6 +50,16 @@ func (h *Host) admitTransfer(r *Replica, awaited bool) bool {
 		line.next += h.transferGap()
 	}
 	return true
+}
+
+// end takes in a transfer that has ended. They have half of the spare time, and one that failed counts as too slow.
+func (line *transfers) end(h *Host, t *transfer) {
+	took, left := stuckAfter, time.Duration(0)
+	if t.stage == passed && h.self().Doomed() {
+		took, left = h.now-t.began, (h.deadline(h.self()).Sub(h.time)-parkAhead)/2
+	}
+	line.running--
+	line.window.note(took, maxTransfers, len(line.waiting), left)
 }
 
 // transferGap spreads a doomed node's leadership transfers over about half of its spare time.
@@ -77,12 +88,12 @@ func (h *Host) awaitTransfer(r *Replica) {
 func (h *Host) resumeTransfers() {
 	line := &h.transfers
 	if h.self().FitToLead() {
-		line.mostWaiting = 0
+		line.mostWaiting, line.window = 0, 0
 	}
 	if h.now < line.next { // the node's prospects may have worsened since
 		line.next = min(line.next, h.now+maxTransfers*h.transferGap())
 	}
-	for room := maxTransfers - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
+	for room := line.window.over(maxTransfers) - line.running; room > 0 && len(line.waiting) > 0 && h.now >= line.next; room-- {
 		line.waiting[0].awaitsTransfer = false
 		if l := line.waiting[0].leader; l != nil {
 			l.reconsider()

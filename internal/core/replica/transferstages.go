@@ -33,6 +33,7 @@ const (
 type transfer struct {
 	to    cluster.ReplicaID
 	stage transferStage
+	began time.Duration
 	// until is when the stage runs out of time. With no stage, it is when another may begin.
 	until time.Duration
 	// freshUntil is how long the successor's acceptance can be relied on.
@@ -57,6 +58,7 @@ func (t *transfer) expired(now time.Duration) bool { return t.stage != 0 && now 
 
 func (t *transfer) offer(to cluster.ReplicaID, now, patience time.Duration) {
 	t.to, t.stage, t.until, t.freshUntil, t.match = to, offered, now+patience, now+patience/2, 0
+	t.began = now
 }
 
 // renew is for a successor that has every entry. It is told to campaign as soon as it answers.

@@ -75,7 +75,7 @@ func processingCost(f *wire.Frame) time.Duration {
 		case *wire.MapReply:
 			n += len(c.Routes) / routesPerMessage
 		case *wire.Report:
-			n += len(c.Shards)
+			n += len(c.Unpacked().Shards)
 		}
 	}
 	return time.Duration(n) * messageCost

@@ -47,3 +47,42 @@ func TestEveryShardParksInTime(t *testing.T) {
 		})
 	}
 }
+
+// The planner goes too, so all reports come through the link that the parking needs over a third of the notice.
+func TestReportsDoNotJamTheLastVoter(t *testing.T) {
+	costly(t)
+	for seed := range seeds(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 5, 1, 400, func(w *world) {
+				w.setup.onDemand = 0
+				parkOnThinLinks(t, w, 100_000, func() []*machine { return w.machines[1:] })
+			})
+		})
+	}
+}
+
+// From the notice on, a sync takes longer than an election is given. The usual number at once would need a minute.
+func TestSlowDisksParkMoreShardsAtOnce(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	inFleet(t, 1, 5, 1, 1000, func(w *world) {
+		w.setup.onDemand = 0
+		parkOnThinLinks(t, w, 100<<20, func() []*machine {
+			w.setup.syncTime = 300 * time.Millisecond
+			w.after(26*time.Second, func() {
+				late, terms := 0, uint64(0)
+				for _, r := range w.machines[0].node.Replicas() {
+					if config := r.Config(); !config.Parked() {
+						late++
+					}
+					terms = max(terms, r.Term())
+				}
+				if late > 100 || terms > 20 {
+					t.Errorf("%d shards are left to the last seconds, and one has had %d terms", late, terms)
+				}
+			})
+			return w.machines[1:]
+		})
+	})
+}

@@ -122,6 +122,7 @@ func (w *world) traceFrame(from, to *host, f *wire.Frame, remark string) {
 		case *wire.Fetch:
 			shard = c.Shard
 		case *wire.Report:
+			c = c.Unpacked()
 			for _, s := range c.Shards {
 				show(s.Shard, "Report term=%d version=%d service=%d behind=%v", s.Term, s.Config.Version, s.Service, s.Behind)
 			}

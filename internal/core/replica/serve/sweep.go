@@ -48,8 +48,9 @@ const (
 )
 
 // interval returns the least time between two of a node's steps at a pace.
-func (p pace) interval() time.Duration {
-	return [paces]time.Duration{slow: 400 * time.Millisecond, quick: TickInterval}[p]
+// Choosing a step looks at every replica, which must not take a node of thousands all of its time.
+func (p pace) interval(replicas int) time.Duration {
+	return [paces]time.Duration{slow: 400 * time.Millisecond, quick: max(TickInterval, time.Duration(replicas)*10*time.Microsecond)}[p]
 }
 
 // sweep is a leader's work on its shard's garbage.
@@ -185,7 +186,7 @@ func (f *Front) Sweep() {
 			continue
 		}
 		if f.now >= f.sweepTurns[p] {
-			s.stepped, f.sweepTurns[p] = f.now, f.now+p.interval()
+			s.stepped, f.sweepTurns[p] = f.now, f.now+p.interval(f.host.Len())
 			if s.hasRoom(p) {
 				s.startStep()
 				running++
