@@ -169,6 +169,13 @@ func (c *carriage) end(r *Replica, led bool) wire.LogEnd {
 	return r.log.end()
 }
 
+// mayCarry reports whether a retired member must stay one. Its leader hears no machine that lasts, and it may be the only one that does.
+func mayCarry(l *leader, i int) bool {
+	c := l.config()
+	return c.Members[i].Retired && len(c.Members) < cluster.MaxMembers && l.followers[i].present() && imperilled(l.r) &&
+		!slices.ContainsFunc(l.r.host.Roster.Peers(), keeps)
+}
+
 // carried reports whether a leader must leave its log as it is, and the salvaged copies where they are.
 func carried(l *leader) bool {
 	return l.r.carriage.since != 0 && !slices.ContainsFunc(l.followers, func(f follower) bool { return l.caughtUp(&f) && !f.peer.Doomed() })

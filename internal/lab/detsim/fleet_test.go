@@ -26,7 +26,7 @@ func inBothModes(t *testing.T, test func(*testing.T)) {
 // It has no standbys, unless inBothModes says so.
 func inFleet(t *testing.T, seed uint64, spot, cells, shards int, play func(*world)) {
 	t.Helper()
-	w := newWorld(seed, Options{})
+	w := newWorld(seed, traced())
 	w.setup = setup{
 		profile: steady, standbys: strings.Contains(t.Name(), withStandbys), spot: spot, onDemand: 7, pools: 6, shards: shards, cells: cells, keys: 20, clients: 4, checkpointBytes: 32 << 10,
 		networkDelay: time.Millisecond, syncTime: time.Millisecond, copyTime: 2 * time.Second, thinkTime: 200 * time.Millisecond, replaceTime: time.Hour,

@@ -2,12 +2,22 @@ package detsim
 
 import (
 	"flag"
+	"os"
 	"runtime/debug"
 	"testing"
 )
 
 // Without it each test plays a sample, so that the package takes about 90 s of one core.
 var allSeeds = flag.Bool("all-seeds", false, "play every seed and case of each test, and require every hazard")
+
+var trace = flag.String("events", "", `write the events of a directed test: "some", or "all" with the messages`)
+
+func traced() Options {
+	if *trace == "" {
+		return Options{}
+	}
+	return Options{Trace: Trace{To: os.Stdout, Messages: *trace == "all"}}
+}
 
 func TestMain(m *testing.M) {
 	// A run's live heap is small, so at Go's default the collector would hardly rest.
