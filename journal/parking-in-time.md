@@ -43,7 +43,26 @@ A line of 32 or fewer never rehearses, and parks 3 s ahead as before, or earlier
 The line was planned ten times a second, which now takes a fixed share of the time. And a doomed node reviewed every leader that waited to hand over ten times a second, about two thirds of its profile. Those now sleep.
 With both changes it passed three of three, at a load of 50 to 110, so the gain of each alone is not known. With four busy loops on the same core, before those changes, only about 250 shards parked: the cell could hardly hold its leaders even before the notice.
 
+## A pace that falls
+
+On a loaded box the check still failed four runs in nine. A trace of each node's line every 2 s, with profiles, showed that starting earlier would have mended little.
+
+**The roofline.** Handing over and parking 8,000 shards takes the survivor about 4 s of processor, and the four others about 6 s together. They took 26 to 28 s of the 30.
+
+| Cause | How it showed | Fix | Gain by itself |
+|---|---|---|---|
+| Every parked leader, and in the last 7 s every leader, was reviewed ten times a second | The rehearsed pace went from 3 to 42 ms as the parked ones grew | One watch of the deadlines wakes them (`lastCall`). Orders for spare copies wait for upkeep | The survivor's processor time: 13.0 and 12.7 s, then 7.6 and 5.1 s |
+| 32 parkings and 16 handovers at once, however late | With a busy loop on the core, a sync took 100 to 200 ms, and 3,300 shards were due while 100 a second parked. Handovers also waited for the next lazy tick, which capped them at 160 a second | The number widens while the node is late, unless each already takes seconds (`window.go`) | With a busy loop from 4 to 18 s into the notice: 0 of 3 runs held at first, 2 of 3 with the first fix, 4 of 4 with both |
+| The line paused whenever it was on time | It stood idle for 4 s with a quarter left, and then met a burst | Once begun, it keeps half of each turn's time in hand | With the next but one, 4 seeds of 12 to none |
+| Reports to a planner on the survivor | They were over half of all bytes, at 400 for a shard | Several together are compressed, to about a twentieth | 400 shards at 100 KB/s: 5 seeds of 12 lost 1,311 majorities, then 4 lost 182 |
+| The planner dropped doomed learners that seemed behind | 400 changes at once. That the planner ordered them is inferred from the messages | It leaves them, unless a copy needs the place | Not measured alone |
+| Elections on disks slower than their timeout | With syncs of up to 300 ms, shards went through 60 terms | A voter waits twice as long as its own vote took to sync | 1,500 shards: 6 seeds of 12 lost 2 to 9 majorities, then none |
+
+The sweep also looked at every replica for each step, every 5 ms: a tenth of the survivor's time with only 200 shards that held keys. Its steps are now spaced by the number of replicas.
+
+Releasing everything in the last 3 s was kept. It saves shards on slow disks, since all share a few syncs. On a core with no time left it put 3,742 half way, and finished none.
+
 ## What it leaves
 
 A link that leadership transfers keep full for seconds makes some shards park much earlier than they had to. A machine that slows down only in the last seconds is not foreseen. No schedule helps if the work is about as long as the notice:
-with 600 shards at 100 KB/s, 160 to all 600 did not park, on four seeds. In the run that was looked at, the survivor lost every leadership and transfers to it kept failing. Its copies remain, for `recover`.
+with 600 shards at 100 KB/s and packed reports, 90 to 252 did not park on 11 seeds of 12. The survivor's copies remain, for `recover`.

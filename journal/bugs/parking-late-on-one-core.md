@@ -1,4 +1,4 @@
-# Thousands of shards on one core do not always park in time (open)
+# Thousands of shards on one core did not always park in time
 
 **Found by** `test/faults/many_shards_park.py`: five nodes share one core and 8,000 shards, and four get 30 s of notice.
 
@@ -22,8 +22,12 @@ Runs vary widely: in one each with 40% taken, the build before the fix passed an
 **What else was tried.** A tick that only repeats the offer left 3,118 and 3,884 with 30% taken, since the list of waking replicas was still walked every 5 ms.
 The first suspect was the spacing of salvage orders. But a voter that stays and has a leader is sent none.
 
-**What is open.** With the fix, the check itself passed 5 of 9 runs on cores of its own and 1 of 2 on shared ones, while the box's load was about 60 to 110.
+**What that left.** With that fix, the check itself passed 5 of 9 runs on cores of its own and 1 of 2 on shared ones, while the box's load was about 60 to 110.
 On cores of their own, the build before the fix passed 3 of 4 and `f468f6b` 3 of 3, two of each at a load of about 25. So the check's own counts show no gain, and some regression may remain.
 
 In two failed runs, parking began in earnest only about 13 s and 6 s into the notice, ran at 700 shards a second or more, and then slowed to under half of that. The survivor found its disk slow (150 and 240 ms).
 So the guess is that the line starts too late for a pace that falls afterwards.
+
+**The other causes.** The guess was half right: the node itself made the pace fall. [Parking in time](../parking-in-time.md#a-pace-that-falls) has them, with their fixes and figures.
+
+**Test.** `TestLeadersSleepBeforeAndAfterTheyPark`, `TestSlowDisksParkMoreShardsAtOnce`, `TestReportsDoNotJamTheLastVoter`, and the check.
