@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
@@ -17,7 +17,7 @@ const (
 // Pack moves Shards and Strays into Packed, if they are more than a few. It needs Format6.
 func (r *Report) Pack() {
 	if len(r.Shards)+len(r.Strays) >= leastPacked {
-		r.Packed = s2.EncodeBetter(nil, codec.Marshal(&Report{Shards: r.Shards, Strays: r.Strays}))
+		r.Packed = snappy.Encode(nil, codec.Marshal(&Report{Shards: r.Shards, Strays: r.Strays}))
 		r.Shards, r.Strays = nil, nil
 	}
 }
@@ -27,11 +27,11 @@ func (r *Report) Unpacked() *Report {
 	if r.Packed == nil {
 		return r
 	}
-	if size, err := s2.DecodedLen(r.Packed); err != nil || size > maxUnpackedBytes {
+	if size, err := snappy.DecodedLen(r.Packed); err != nil || size > maxUnpackedBytes {
 		return nil
 	}
 	var lists Report
-	if plain, err := s2.Decode(nil, r.Packed); err != nil || codec.Unmarshal(plain, &lists) != nil {
+	if plain, err := snappy.Decode(nil, r.Packed); err != nil || codec.Unmarshal(plain, &lists) != nil {
 		return nil
 	}
 	whole := *r
