@@ -33,7 +33,7 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	if *onValkey {
 		t.Skip("-valkey was given")
 	}
-	sim := startSim(t)
+	sim := start(t, "sim", "up", "--allow-flush")
 	runLibraries(t, sim.addr, sim.clusterAddr, sim.reclaimPool)
 
 	t.Run("the manual's loop for redis-py applies once", func(t *testing.T) {
@@ -46,6 +46,14 @@ func TestLibrariesRideOutAReclaimedPool(t *testing.T) {
 	t.Run("replies match Valkey's", func(t *testing.T) {
 		t.Log(output(t, "go", "-C", "../..", "test", "./internal/driver/gateway", "-count=1", "-run=^TestRepliesMatchValkey(OnStreams)?$", "-seeds=2", "-gateway="+sim.addr))
 	})
+}
+
+func TestLibrariesWorkAgainstOneProcess(t *testing.T) {
+	if *onValkey {
+		t.Skip("-valkey was given")
+	}
+	dev := start(t, "dev")
+	runLibraries(t, dev.addr, dev.clusterAddr, func() {})
 }
 
 const inClusterMode = " in cluster mode"
@@ -129,10 +137,10 @@ type sim struct {
 	binary, dir, addr, clusterAddr string
 }
 
-func startSim(t *testing.T) *sim {
+func start(t *testing.T, command ...string) *sim {
 	s := &sim{t: t, binary: filepath.Join(t.TempDir(), "spotkv"), dir: t.TempDir()}
 	output(t, "go", "-C", "../..", "build", "-o", s.binary, "./cmd/spotkv")
-	up := exec.CommandContext(t.Context(), s.binary, "sim", "up", "--dir", s.dir, "--port", "0", "--cluster-port", "0", "--allow-flush")
+	up := exec.CommandContext(t.Context(), s.binary, append(command, "--dir", s.dir, "--port", "0", "--cluster-port", "0")...)
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	up.Stderr = os.Stderr
 	stdout, err := up.StdoutPipe()

@@ -24,6 +24,7 @@ var controlTypes = []Control{
 	(*Errand)(nil), (*Relay)(nil),
 	(*trustClocks)(nil),
 	(*SetGrowth)(nil),
+	(*Usage)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -28,10 +28,10 @@ func (f *Frame) BeyondGateways() string {
 	return ""
 }
 
-// isForGateways lists the questions that change nothing, and of those that can do more, the fields.
+// isForGateways lists the messages that change no shard or machine, and of those that can do more, the fields.
 func isForGateways(c Control) bool {
 	switch c := c.(type) {
-	case *MapQuery, *StatusQuery:
+	case *MapQuery, *StatusQuery, *Usage:
 		return true
 	case *Ping:
 		return reflect.DeepEqual(c, &Ping{Sent: c.Sent, Suspect: c.Suspect})

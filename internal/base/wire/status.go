@@ -49,6 +49,8 @@ type CellStatus struct {
 	// Troubles are some of the shards that are not healthy, the worst first.
 	Troubles []Trouble `json:"troubles,omitempty"`
 	Hotspots Hotspots  `json:"-" cbor:"hotspots"`
+	// Clients is nil unless gateways report to this planner.
+	Clients *Clients `json:"-" cbor:"clients,omitempty"`
 }
 
 // Wait is a number of shards and, as the rest of a sentence about them, what they wait for.

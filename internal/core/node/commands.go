@@ -22,6 +22,8 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.planning.askers.add(from, n.now.Mono)
 			n.send(n.reporting.to, &wire.StatusQuery{})
 		}
+	case *wire.Usage:
+		n.planning.usage.Add(from, c, n.now.Mono)
 	case *wire.CellStatus:
 		if n.readiness.hear(c, n.now.Mono); from == n.reporting.to {
 			n.planning.askers.answer(n, c)

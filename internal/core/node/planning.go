@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/hotspots"
 	"github.com/spotkv/spotkv/internal/core/planner"
+	"github.com/spotkv/spotkv/internal/core/usage"
 )
 
 const (
@@ -23,6 +24,7 @@ type planning struct {
 	machinesStale bool
 	askers        askers
 	keys          hotspots.Board
+	usage         usage.History
 	events        planner.EventLog
 }
 

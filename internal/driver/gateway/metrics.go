@@ -6,11 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
-
-// callBuckets have edges at the 50 ms and 2 s that a notice must not exceed.
-var callBuckets = []float64{.00025, .0005, .001, .002, .005, .01, .02, .05, .1, .25, .5, 1, 2, 4}
 
 // Observe implements conn.Process.
 func (s *server) Observe(write bool, took time.Duration) {
@@ -42,7 +40,7 @@ func (s *server) registerMetrics() {
 		s.Metrics.MustRegister(prometheus.CollectorFunc(s.collectCounts), prometheus.CollectorFunc(s.collectUsers))
 	}
 	calls := metrics.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "spotkv_gateway_call_seconds", Buckets: callBuckets,
+		Name: "spotkv_gateway_call_seconds", Buckets: wire.CallBounds[:],
 		Help: "Time from a command's arrival until its reply, with retries and its wait behind others of its connection.",
 	}, []string{"kind"})
 	s.reads, s.writes = calls.WithLabelValues("read"), calls.WithLabelValues("write")

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/redis/conn"
@@ -71,6 +72,8 @@ type Options struct {
 	Log    *slog.Logger
 	// Hotspots asks the cluster for the reply to HOTSPOTS, and gives up by itself. It may be nil.
 	Hotspots func() (string, error)
+	// ReportUsage, if set, is told what the clients have seen, every wire.UsageInterval.
+	ReportUsage func(*wire.Usage)
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -179,6 +182,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.dropHoarders(serving)
+	go s.reportUsage(serving)
 	go s.followUsers(serving)
 	var accepting, running sync.WaitGroup
 	for _, p := range ports {

@@ -40,6 +40,8 @@ type Status struct {
 	// Advice has a sentence or two, with the command, for each thing that needs an operator.
 	Advice []string `json:"advice,omitempty"`
 	Hotspots
+	// Clients is for the status page, and may be nil.
+	Clients *wire.Clients `json:"-"`
 }
 
 // CellStatus is one cell's part of a Status.
@@ -130,6 +132,7 @@ func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, hear
 			status.Directory = "degraded"
 		}
 		status.Copies += cell.Copies
+		status.Clients = cmp.Or(status.Clients, cell.Clients)
 		status.Stuck += cell.Stuck
 		status.Unknown += cell.Unknown
 		status.Machines = append(status.Machines, cell.Machines...)

@@ -55,6 +55,8 @@ func wave(deadline time.Time) *admin.Status {
 		s.Machines = append(s.Machines, m)
 	}
 	s.Machines[60].Name = markup
+	moment := wire.Moment{Reads: wire.Calls{Rate: 420_000, P99: .012}, Unknown: 3}
+	s.Clients = &wire.Clients{Moments: []wire.Moment{{}, moment}, Gateways: 256, Notable: []wire.GatewayUsage{{Name: markup, Last: moment}}}
 	s.HottestShards = []admin.HotShard{{Shard: 7, Leader: markup, Load: 9000}}
 	s.HottestKeys, s.LargestKeys = []admin.Key{{Key: "sess:" + token, Shard: 7, Load: 8800}}, []admin.Key{{Key: token, Bytes: 5e6}}
 	s.Machines[1999].Pool, s.Machines[1999].Zone = markup+"\xff", markup

@@ -52,7 +52,8 @@ func TestPageInABrowser(t *testing.T) {
 	await(`all("#pools i") == 2000 && all("#pools i.doomed") == 200 && all("#pools i.silent") == 60 && all("#troubles tbody tr") == 10`)
 	await(`all("#machines tbody tr") == 30 && document.body.scrollHeight < 4000 && document.body.scrollWidth <= innerWidth`)
 	await("$('#hottest-keys').includes('sess:***') && $('#largest-keys').includes('***')")
-	await("all('img') == 0 && ['#machines', '#pools', '#troubles', '#advice', '#hottest-shards'].every((table) => $(table).includes(`" + markup + "`))")
+	await(`["reads 420,000", "p99 12 ms", "UNKNOWN 3.0"].every((words) => $("#charts").includes(words)) && $("#gateways-count").includes("256 gateways")`)
+	await("all('img') == 0 && ['#machines', '#pools', '#troubles', '#advice', '#hottest-shards', '#gateways'].every((table) => $(table).includes(`" + markup + "`))")
 	if path := os.Getenv("SCREENSHOT"); path != "" {
 		picture, err := chromedp.Run(ctx, chromedp.FullScreenshot(100))
 		if err := errors.Join(err, os.WriteFile(path, picture, 0o644)); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
@@ -22,7 +23,8 @@ const freshFor = 900 * time.Millisecond
 type snapshot struct {
 	*admin.Status
 	// Now lets the page count down without trusting the browser's clock.
-	Now cluster.Millis `json:"now"`
+	Now     cluster.Millis `json:"now"`
+	Clients *wire.Clients  `json:"clients"`
 }
 
 // view asks the cluster for its status, only while somebody is looking.
@@ -49,7 +51,7 @@ func (v *view) current() (snapshot, error) {
 	if v.err != nil {
 		return snapshot{}, v.err
 	}
-	return snapshot{v.status, cluster.Millis(time.Now().UnixMilli())}, nil
+	return snapshot{v.status, cluster.Millis(time.Now().UnixMilli()), v.status.Clients}, nil
 }
 
 func (v *view) handler() http.Handler {

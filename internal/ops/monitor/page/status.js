@@ -1,4 +1,5 @@
-// Names come from operators, clouds and applications, so they enter the page only as text nodes.
+import { showClients } from "./clients.js";
+import { $, count, element, figure, fill, plural, text } from "./elements.js";
 
 const maxMachines = 30;
 const maxTroubles = 10;
@@ -16,25 +17,8 @@ const states = [
   { name: "up", tone: "", fits: () => true },
 ];
 
-const $ = (selector) => document.querySelector(selector);
-const count = (n) => Math.round(n).toLocaleString("en");
-const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 const byName = new Intl.Collator("en", { numeric: true }).compare;
-
-function element(tag, className, ...children) {
-  const e = Object.assign(document.createElement(tag), { className });
-  e.append(...children);
-  return e;
-}
-
-const text = (value, tone = "") => Object.assign(element("td", tone, value), { title: value });
-const figure = (value, tone = "") => element("td", `n ${tone}`, value);
 const square = (state) => element("i", state.name.replace(" ", "-"));
-
-function fill(table, rows) {
-  table.hidden = rows.length === 0;
-  table.tBodies[0].replaceChildren(...rows.map((cells) => element("tr", "", ...cells)));
-}
 
 function bytes(n) {
   const power = Math.min(Math.floor(Math.log10(Math.max(n, 1)) / 3), 5);
@@ -138,6 +122,7 @@ function show(s) {
     .map((m) => ({ ...m, state: states.find((state) => state.fits(m)) }))
     .sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state) || (a.deadline ?? 0) - (b.deadline ?? 0) || byName(a.name, b.name));
   showSummary(s, machines);
+  showClients(s.clients);
   showPools(s, machines);
   showTroubles(s);
   showHotspots(s);
