@@ -138,7 +138,7 @@ var transactionMutants = []struct {
 		{"core/replica/serve/settle.go", "\t\tl.restartPatience(txn.ID)\n", "\t\tl.restartPatience(txn.ID)\nl.settling.timers[txn.ID].next += time.Hour\n"},
 	}},
 	{"a patience of over a second", "TestNoLockOutlivesItsGateway", lockOutlived, []edit{
-		{"redis/txn/job.go", "= 400 * time.Millisecond", "= 1100 * time.Millisecond"},
+		{"redis/txn/patience.go", "= 400 * time.Millisecond", "= 1100 * time.Millisecond"},
 	}},
 
 	// Backups.

@@ -139,7 +139,7 @@ type Call struct {
 	Owner []byte
 	// Outwaited means that all locks that the shard had when the request arrived have ended.
 	Outwaited bool
-	// The request sees the whole log up to Index, and perhaps more. No row was deleted after the entry at Deleted.
+	// The request sees all entries before Index, and is answered only after that one. No row was deleted after the entry at Deleted.
 	// Those deleted after the entry at Stored are still deletions in the overlays of Tx.
 	Index, Deleted, Stored uint64
 

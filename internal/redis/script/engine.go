@@ -47,6 +47,8 @@ func SHA(source []byte) string { return scripting.SHA(source) }
 type Engine struct {
 	state    *lua.State
 	settings *library.Settings
+	// compiles is the longest source that a Light run compiles.
+	compiles int
 
 	run    Run
 	script *compiled
@@ -57,7 +59,7 @@ var globalKeys, globalArgs = lua.Constant("KEYS"), lua.Constant("ARGV")
 
 // NewEngine returns an Engine.
 func NewEngine() *Engine {
-	e := &Engine{}
+	e := &Engine{compiles: lightSourceBytes}
 	e.state = lua.NewState(func(l *lua.State) {
 		redis := e.redisLibrary(l)
 		e.settings = library.Open(l, library.Fields{"redis": redis, "server": redis, "KEYS": lua.False, "ARGV": lua.False})
@@ -67,6 +69,13 @@ func NewEngine() *Engine {
 
 // New is NewEngine, for a caller that knows only the contract.
 func New() scripting.Engine { return NewEngine() }
+
+// NewAlone is New for a process that makes only Light runs, and so would never compile a library's long scripts otherwise.
+func NewAlone() scripting.Engine {
+	e := NewEngine()
+	e.compiles = 4 * lightSourceBytes
+	return e
+}
 
 // Check implements scripting.Engine.
 func (*Engine) Check(source []byte) error { return Check(source) }
@@ -83,7 +92,7 @@ func Check(source []byte) error {
 func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
 	limits := lua.Limits{Steps: MaxSteps, Bytes: MaxBytes}
 	if run.Light {
-		if limits = (lua.Limits{Steps: lightSteps, Bytes: lightBytes}); len(run.Source) > lightSourceBytes && !isCompiled(run.Source) {
+		if limits = (lua.Limits{Steps: lightSteps, Bytes: lightBytes}); len(run.Source) > e.compiles && !isCompiled(run.Source) {
 			return nil, 0, ErrNotLight
 		}
 	}

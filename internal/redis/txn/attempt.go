@@ -29,8 +29,9 @@ type attempt struct {
 	step wire.Step
 	// visits line up with the plan's parts.
 	visits []visit
-	// Its latest round began at roundBegan, and is followed by next.
+	// Its latest round began at roundBegan, and is followed by next. Half of its calls have ended once untilHalf is zero.
 	inRound    bool
+	untilHalf  int
 	roundBegan time.Duration
 	next       func()
 	alarm      **attempt
@@ -66,8 +67,8 @@ type ask struct {
 func (j *job) attempt(first *part) {
 	c := j.stream.c
 	a := &attempt{job: j, locking: j.write || j.locks, twoPhase: j.outranked || c.backend.Format() < cluster.Format6, visits: make([]visit, len(j.plan.parts))}
-	a.step = c.newAttempt()
-	a.arm(alarmPeriod)
+	a.step, j.patience = c.newAttempt(), max(j.patience, j.needsPatience())
+	a.arm(c.tempo.alarm())
 	if a.chooseLogged(); a.twoPhase {
 		j.dated = cmp.Or(j.dated, wire.TicketAt(cluster.Millis(a.step.Birth), (a.step.ID.Session+a.step.ID.Number)*wire.OwnTies))
 		a.step.Ticket = j.dated
@@ -160,6 +161,7 @@ func (a *attempt) visitAll(first *part, begin func(p *part, alone bool) ask, the
 func (a *attempt) round(asks []ask, then func()) {
 	within := a.within()
 	a.tickets, a.inRound, a.roundBegan, a.next = a.tickets[:0], true, a.stream.c.mono(), then
+	a.untilHalf = len(asks) / 2
 	a.stream.submit(asks, a.window(), func(q *ask) bool {
 		if q.kind == wire.Try && a.run.left() {
 			a.giveUp(func() { a.fail(errLeft) })
@@ -193,6 +195,7 @@ func (a *attempt) send(q *ask) {
 		a.visits[q.part.index].calls--
 		a.failed.note(q.part.shard, r.Err)
 		a.pace(q, r)
+		a.timeRound(q)
 		if take(r); a.over {
 			a.unwind()
 		}

@@ -286,7 +286,9 @@ func (c *computation) fetchMissed() (asks []ask) {
 	}
 	if asks != nil {
 		c.keyRounds++
-		c.roam()
+		if c.roam(); c.held && keys[c.plan.parts[0]] == nil {
+			asks = append(asks, c.renew())
+		}
 	}
 	if c.paged {
 		asks = append(asks, c.pages()...)

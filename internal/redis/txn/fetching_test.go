@@ -256,7 +256,7 @@ func TestALockThatIsGrantedAfterTheHomeHasStalledIsReleased(t *testing.T) {
 		home := <-b.held
 		time.Sleep(router.SlowAfter)
 		close(b.slow)
-		if time.Sleep(alarmPeriod); w.cluster.Open() > 0 {
+		if time.Sleep(leastPatience * 3 / 4); w.cluster.Open() > 0 {
 			t.Error("the other shard is still locked")
 		}
 		home.Done(router.Result{Err: router.ErrNotApplied})

@@ -12,11 +12,6 @@ import (
 )
 
 const (
-	// The shards leave a transaction to its gateway for leastPatience, and longer for each shard and each KiB.
-	// Every abort doubles that, so that a transaction gets through a cluster that is merely slow.
-	leastPatience    = 400 * time.Millisecond
-	patiencePerShard = 100 * time.Microsecond
-	patiencePerKiB   = 100 * time.Microsecond
 	// trainReplyBytes bounds one shard's replies to a train.
 	trainReplyBytes = 16 * command.PrefixReplyBytes
 	// lastCall is what a call has even at the end of its job's hold.

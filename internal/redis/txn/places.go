@@ -2,7 +2,6 @@ package txn
 
 import (
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -18,7 +17,6 @@ func (j *job) setOut() {
 	owners, cells := c.backend.Map(), make([]int, 0, 4)
 	if j.plan == nil {
 		j.plan = newPlan(owners, j.items)
-		j.patience = leastPatience + time.Duration(len(j.plan.parts))*patiencePerShard + time.Duration(j.size>>10)*patiencePerKiB
 	}
 	for _, p := range j.plan.parts {
 		if cell := int(owners.CellOf(p.shard)); !slices.Contains(cells, cell) {

@@ -13,9 +13,6 @@ import (
 // Once all its tries are on their way, the shards may commit an attempt without its gateway. So giving it up takes
 // a shard that has refused its try, or has given it back. Only then may the job fail, or try again.
 
-// alarmPeriod is how long a round may take before its attempt gets out of others' way.
-const alarmPeriod = leastPatience * 3 / 4
-
 var errSettled = &router.Error{Outcome: router.ErrUnknown, Reason: "the transaction took so long that its shards settled it"}
 
 // tryState is what is known of an attempt's try in one shard.
@@ -180,14 +177,14 @@ func (a *attempt) disarm() { *a.alarm = nil }
 // they could then only ask the one that does not answer.
 func (a *attempt) checkPace() {
 	c := a.stream.c
-	took := c.mono() - a.roundBegan
-	if a.arm(alarmPeriod - took%alarmPeriod); took < alarmPeriod {
+	took, period := c.mono()-a.roundBegan, c.tempo.alarm()
+	if a.arm(period - took%period); took < period {
 		return
 	}
 	a.stepAside()
 	holding := slices.ContainsFunc(a.visits, func(v visit) bool { return (v.locked || v.marked) && v.calls == 0 })
 	stepping := !a.anyTry(noTry) || slices.ContainsFunc(a.visits, func(v visit) bool { return v.busy || (v.marked && !v.locked) })
-	if a.over || (!a.isCarrier() && (!holding || !stepping || took+alarmPeriod <= a.patience)) {
+	if a.over || (!a.isCarrier() && (!holding || !stepping || took+period <= a.patience)) {
 		return
 	}
 	for i, p := range a.plan.parts {

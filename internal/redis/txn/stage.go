@@ -23,7 +23,7 @@ func (c *computation) bePatient() []ask {
 	} else if c.patience = imagePatience; !c.held {
 		return nil
 	}
-	return []ask{c.lock(wire.Prepare, c.plan.parts[0], nil, false, func([]byte) {})}
+	return []ask{c.renew()}
 }
 
 // finish makes the result of a run final. One that changes nothing, and has locked nothing, ends as a read.

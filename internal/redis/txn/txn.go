@@ -18,6 +18,7 @@
 //	image.go     the rows that those have gathered
 //	local.go     running them in this process
 //	stage.go     how their result takes effect
+//	patience.go  how long an attempt may take
 //	recall.go    giving an attempt up
 //	ends.go      the steps that follow a commit
 //	twophase.go  how an attempt ends while a cluster is being upgraded
@@ -112,6 +113,7 @@ type Coordinator struct {
 	yard    yard
 	gate    gate
 	local   local
+	tempo   tempo
 	// These shards have failed a call, have had keys that others wanted too, or have stalled an attempt.
 	refusing, crowded, away shardSet
 

@@ -3,7 +3,7 @@
 import Redis from "ioredis";
 
 const [host, port] = process.argv[2].split(":");
-const callers = 32, lasts = 4000;
+const callers = 32, lasts = 1000 * Number(process.env.SECONDS_EACH ?? 4);
 const lua = "if redis.call('HGET', KEYS[1], 's') then return 0 end redis.call('HSET', KEYS[1], 's', 'paid') return redis.call('RPUSH', KEYS[2], KEYS[1])";
 
 // Each returns the length of its list.

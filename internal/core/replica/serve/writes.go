@@ -216,7 +216,7 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 	if ahead := call.Now - l.front.time; ahead.Sub(0) > wire.DatingSlack && call.Format >= cluster.Format6 {
 		call.Ahead = ahead
 	}
-	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.last
+	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.End()
 }
 
 func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
