@@ -14,7 +14,7 @@ That kept the rows, but the copy was no member. So the shard needed `recover --a
 
 | Part | Fix |
 |---|---|
-| The planner waited for an absent standby only twice as long as a machine takes to fill, which is a moment in a small cell. A newcomer ended even that wait | An anchor is awaited for ten minutes, whatever its size, and a rescue may use its pool without dropping it |
+| The planner waited for an absent standby only twice as long as a machine takes to fill, which is a moment in a small cell. A newcomer ended even that wait | An anchor is awaited for ten minutes, whatever its size, or until another machine joins its pool. A rescue may use its pool without dropping it |
 | Where a copy replaced it, and not the standby, it was retired | It becomes the standby either way, also with standbys off |
 | Only the leader kept the log for a silent member, and only in memory | Every replica spools what an anchor has missed, up to twice the shard's size |
 

@@ -38,10 +38,17 @@ func (s *shard) anchors(member int) bool {
 // awaitsAnchor reports whether a lapsed standby is kept all the same. No cloud takes an on-demand machine, so it is expected
 // back, and as a member it then needs only the log. Once dropped, it would copy all its shards again through one link.
 func (s *shard) awaitsAnchor(now time.Duration) bool {
-	if !s.anchorAside || s.lapsed == 0 {
+	if !s.anchorAside || s.lapsed == 0 || s.nodes[first(s.lapsed)].succeeded() {
 		return false
 	}
 	return now-cmp.Or(s.nodes[first(s.lapsed)].absentSince(), s.behindSince) < longestWait
+}
+
+// succeeded reports whether another machine has joined its pool since it went away, which may have been a little before that was noticed.
+func (m *machine) succeeded() bool {
+	return m.absentSince() != 0 && slices.ContainsFunc(m.group.machines, func(other *machine) bool {
+		return other.cond == fit && other.joined != 0 && other.joined > m.absentSince()-deadAfter
+	})
 }
 
 // squats reports whether a member takes on-demand room that is kept for rescues. Only so many anchors leave as must.

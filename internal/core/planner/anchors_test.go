@@ -98,3 +98,17 @@ func TestAnAnchorIsAwaitedButNotForEver(t *testing.T) {
 	atMost(t, "shards without an anchor, once it is given up", m.layout.shards-m.anchored(), 0)
 	atMost(t, "shards without a standby", m.withoutStandby(), 0)
 }
+
+func TestAReplacementEndsTheWaitForAnAnchor(t *testing.T) {
+	t.Parallel()
+	m := settled(t, anchoredDozen.with(func(l *layout) { l.bytes = mb / 10 }))
+	m.run(time.Minute)
+	h := m.onDemand()[1]
+	next := h.Machine
+	next.ID += 1000
+	m.reclaim(0, h)
+	m.run(time.Minute)
+	m.addHost(next)
+	m.run(3 * time.Minute)
+	atMost(t, "shards without an anchor", m.layout.shards-m.anchored(), 0)
+}

@@ -69,7 +69,7 @@ func (w *world) vanish(machines ...*machine) {
 	for _, m := range machines {
 		w.crash(m)
 		m.wipe()
-		m.gone, m.goneAt = true, w.now
+		m.gone = true
 	}
 }
 

@@ -81,9 +81,10 @@ func (w *world) supplyMissingPools() {
 	}
 }
 
-// awaited is true of an on-demand machine that has gone too lately for the cluster to give up its anchors.
-func (m *machine) awaited(now time.Duration) bool {
-	return m != nil && m.gone && m.facts.OnDemand && now-m.goneAt < 10*time.Minute
+// awaited is true of an anchor whose node will never return, which the cluster cannot know at once. See awaitStandbys for the limit.
+func (w *world) awaited(member cluster.Member) bool {
+	m := w.homes[member.Node]
+	return member.Standby && m != nil && m.facts.OnDemand && (m.gone || m.id != member.Node)
 }
 
 // trueProblem looks at the replicas themselves.
@@ -113,7 +114,7 @@ func (w *world) trueProblem() problem {
 			switch _, s := w.survivor(shard, &member, harm{}); {
 			case !votes(&member) && !member.Standby:
 				return problem{"a shard keeps a learner", detail}
-			case member.Standby && w.homes[member.Node].awaited(w.now):
+			case w.awaited(member):
 			case s == nil || s.replica.Shard() != shard || s.replica.Hollow():
 				return problem{"a shard keeps a " + role + " that has no replica", fmt.Sprint(member.Node, " in ", detail)}
 			case s.doubtful:

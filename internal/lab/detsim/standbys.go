@@ -102,7 +102,8 @@ func (w *world) awaitStandbys() {
 		w.setStandbys(w.chance(0.75)) // a command given amid faults may or may not have held
 	}
 	limit := standbyTime
-	if w.setup.profile == siege { // a replacement that came before its machine went is not taken for one
+	// In a siege, a replacement that came before its machine went is not taken for one.
+	if w.setup.profile == siege || slices.ContainsFunc(w.shards(), w.awaitsAnchor) {
 		limit += replacementWait
 	}
 	var p problem
@@ -117,6 +118,10 @@ func (w *world) awaitStandbys() {
 	}
 }
 
+func (w *world) awaitsAnchor(shard cluster.ShardID) bool {
+	return slices.ContainsFunc(w.ledger(shard).newest().Members, w.awaited)
+}
+
 func (w *world) standbyProblem() problem {
 	if p := w.trueProblem(); p.kind != "" {
 		return p
@@ -126,6 +131,8 @@ func (w *world) standbyProblem() problem {
 		config, m, lead := w.ledger(shard).newest(), w.standby(shard), w.leader(shard)
 		detail := fmt.Sprintf("shard %s: %s", shardName(shard), configText(config))
 		switch {
+		case w.awaitsAnchor(shard):
+			return problem{"an anchor is awaited for ever", detail}
 		case m == nil && w.setup.standbys && w.hasRoomForStandby(shard):
 			return problem{"a shard lacks a standby", detail}
 		case m == nil:
