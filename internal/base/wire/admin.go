@@ -66,6 +66,8 @@ type Inspect struct {
 	// Verify are those to read through, and to mend if they are damaged. That is done once for each Token.
 	Verify []cluster.ShardID `cbor:",omitempty"`
 	Token  uint64            `cbor:",omitempty"`
+	// All asks for every replica, and for Depths. Release 0.7, whose shards do not split, goes by Shards.
+	All bool `cbor:",omitempty"`
 }
 
 // Inspection answers Inspect.
@@ -83,6 +85,8 @@ type Inspection struct {
 	Heard map[cluster.NodeID]time.Duration `cbor:",omitempty"`
 	// Verifying means that it has not yet done all that Inspect.Verify asks.
 	Verifying bool `cbor:",omitempty"`
+	// Depths, from a planner, has those above zero of the shards that it knows.
+	Depths map[cluster.ShardID]cluster.Depth `cbor:",omitempty"`
 }
 
 // ReplicaFacts is what recovery needs to know of one replica.
@@ -101,6 +105,8 @@ type ReplicaFacts struct {
 	Damaged bool
 	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.
 	Unreadable bool `cbor:",omitempty"`
+	// Hollow means that it has only a vote, and no rows: it has missed the split that made its shard.
+	Hollow bool `cbor:",omitempty"`
 	// Unled means that it has had no leader since its node started, or has not heard a majority since that was paused.
 	Unled bool `cbor:",omitempty"`
 	// AsOf is the date of its last applied entry. It has every write that was acknowledged before then.
@@ -122,6 +128,8 @@ type Rebuild struct {
 	Unseen cluster.ReplicaID `cbor:",omitempty"`
 	// Depth is the greatest that the shard is known to have reached. A replica from before then is split first.
 	Depth cluster.Depth `cbor:",omitempty"`
+	// KnowsSplits is not set by release 0.7, which could rebuild a shard over its children.
+	KnowsSplits bool `cbor:",omitempty"`
 }
 
 // Done answers a command. Error is empty on success.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 // A recovery takes a machine for lost that does not answer for 3 s. A node that was paused for that long
@@ -35,7 +37,13 @@ func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 		_, heard := inspection.Heard[m.Node]
 		return heard || m.Node == n.Self().ID
 	}
-	for _, shard := range ask.Shards {
+	shards := ask.Shards
+	if p := n.currentPlanner(); ask.All {
+		if shards = replica.ShardsOn(n.host); p != nil {
+			inspection.Depths = planner.Depths(p)
+		}
+	}
+	for _, shard := range shards {
 		if r := n.host.Replica(shard); r != nil {
 			facts := r.Facts()
 			if facts.AsOf != 0 {

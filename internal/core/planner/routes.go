@@ -89,6 +89,17 @@ func (s *shard) route(voters []cluster.NodeID) wire.Route {
 	return route
 }
 
+// Depths returns those above zero that a planner's routes have.
+func Depths(p *Planner) map[cluster.ShardID]cluster.Depth {
+	depths := map[cluster.ShardID]cluster.Depth{}
+	for _, e := range p.routes.entries {
+		if depth := e.shard.config.Depth; depth > 0 {
+			depths[e.shard.id] = depth
+		}
+	}
+	return depths
+}
+
 // AddRoutes adds to the answer to a query the routes that it asks for.
 func (p *Planner) AddRoutes(query *wire.MapQuery, reply *wire.MapReply) {
 	for _, id := range query.Wanted[:min(len(query.Wanted), wire.MaxRoutesWanted)] {

@@ -18,9 +18,17 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 		OldDisk: r.voice.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}
 	if r.state.Hollow {
-		facts.LastTerm, facts.LastIndex, facts.Unreadable = 0, 0, true
+		facts.LastTerm, facts.LastIndex, facts.Unreadable, facts.Hollow = 0, 0, true, true
 	}
 	return facts
+}
+
+// ShardsOn lists those of which a node has a replica, running or not.
+func ShardsOn(h *Host) (shards []cluster.ShardID) {
+	for _, r := range h.ordered {
+		shards = append(shards, r.shard)
+	}
+	return shards
 }
 
 // laterConfigs returns the configurations in the log that are not applied yet.

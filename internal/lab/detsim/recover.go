@@ -17,6 +17,7 @@ const operatorDelay = 6 * time.Second
 const (
 	lossAfterRecovery = "hazard: a recovered shard loses its only voter"
 	repeatedRecovery  = "hazard: a recovered shard loses every replica"
+	unbornRecovered   = "hazard: a recovery finds a child only inside its parent"
 	twinsRefused      = "state: a recovery refuses to go on beside twins"
 )
 
@@ -134,9 +135,28 @@ func (w *world) recoverCells() {
 				w.order(m, &wire.Fence{Nodes: absent})
 			}
 		}
-		for _, repair := range w.planRecovery(cell) {
-			w.rebuild(&repair)
+		w.rebuildAll(cell)
+	}
+}
+
+// rebuildAll plans again for as long as some shard has yet to be split from its parent.
+func (w *world) rebuildAll(cell cluster.CellID) {
+	for repairs, until := w.planRecovery(cell), w.now+healTime; len(repairs) > 0; {
+		unborn := map[cluster.ShardID]bool{}
+		for _, repair := range repairs {
+			if repair.Unborn {
+				unborn[repair.Shard()] = true
+			} else {
+				w.rebuild(&repair)
+			}
 		}
+		if len(unborn) == 0 {
+			return
+		} else if w.note(unbornRecovered, "%v", unborn); w.now > until {
+			fail("a recovery waits for ever for a split", "%v", unborn)
+		}
+		w.pass(200 * time.Millisecond)
+		repairs = slices.DeleteFunc(w.planRecovery(cell), func(r admin.Repair) bool { return !unborn[r.Shard()] })
 	}
 }
 
@@ -155,9 +175,9 @@ func (w *world) verifyCopies(repairs []admin.Repair) {
 
 // planRecovery inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
 func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
-	shards := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return w.owners.CellOf(shard) != cell })
+	shards := admin.Scope{Spec: w.spec, Roots: w.spec.Map().ShardsIn(cell)}
 	inspect := func(m *machine) admin.Survivor {
-		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, &wire.Inspect{Shards: shards})}
+		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, shards.Question())}
 	}
 	var survivors, twins []admin.Survivor
 	for _, m := range w.inCell(cell) {

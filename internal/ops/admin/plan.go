@@ -57,6 +57,8 @@ type Repair struct {
 	Discards []cluster.NodeID
 	// Holders are the machines that do not survive, and by any copy's word are members.
 	Holders []cluster.NodeID
+	// Unborn means that its only rows are in Node's replica of a forebear, which has yet to split. Make the other repairs, and plan again.
+	Unborn bool
 }
 
 // Shard returns the shard that is repaired.
@@ -70,7 +72,7 @@ type held struct {
 
 // Plan decides which of a cell's shards cannot return by themselves, and how to
 // rebuild each. survivors must be every node of the cell that is not lost.
-func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
+func Plan(scope Scope, survivors []Survivor) []Repair {
 	if len(survivors) == 0 {
 		return nil
 	}
@@ -83,7 +85,9 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 	}
 	floor := numberingFloor(survivors)
 	var repairs []Repair
-	for turn, shard := range shards {
+	owners, shards := scope.shards(survivors)
+	for turn := 0; turn < len(shards); turn++ {
+		shard := shards[turn]
 		replicas := byShard[shard]
 		if slices.ContainsFunc(replicas, func(h held) bool { return h.HasLeader }) {
 			continue
@@ -94,14 +98,24 @@ func Plan(shards []cluster.ShardID, survivors []Survivor) []Repair {
 		if len(copies) > 0 && canElect(slices.MaxFunc(copies, compareLogs), copies, replicas) {
 			continue
 		}
+		// A split that is only in some log may have committed.
+		known := max(owners.Range(shard).Depth, scope.Spec.BornAt(shard))
+		repair.Rebuild.Depth = max(repair.Rebuild.Depth, known)
+		shards = slices.AppendSeq(shards, scope.Spec.Children(shard, known, repair.Rebuild.Depth))
 		// One with unreadable rows can vote, but a shard rebuilt from it could never gain a member.
 		readable := slices.DeleteFunc(slices.Clone(copies), func(h held) bool { return h.Unreadable })
 		_, repair.Holders = judge(copies, alive)
 		if len(readable) == 0 {
-			for _, h := range copies {
+			for _, h := range slices.DeleteFunc(copies, isHollow) {
 				repair.Discards = append(repair.Discards, h.node)
 			}
-			repair.Node = host(survivors, replicas, turn)
+			forebears := scope.forebears(shard, byShard)
+			repair.Node = host(survivors, slices.Concat(replicas, forebears), turn)
+			if h := bearer(forebears, repairs); h != nil {
+				repair.Node, repair.Unborn, repair.Loss = h.node, true, SavedElsewhere
+				repair.Rebuild.Replica.Config, repair.Rebuild.Replica.AsOf = h.Config, h.AsOf
+				_, repair.Absent = judge([]held{*h}, alive)
+			}
 			repairs = append(repairs, repair)
 			continue
 		}
@@ -134,6 +148,8 @@ func compareEnds(a, b wire.ReplicaFacts) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
+func isHollow(h held) bool { return h.Hollow }
+
 func (h *held) configs() []cluster.Config { return append([]cluster.Config{h.Config}, h.Later...) }
 
 // numberingFloor returns a term, version and id above those of every earlier
@@ -150,11 +166,12 @@ func numberingFloor(survivors []Survivor) uint64 {
 }
 
 func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild {
-	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}, Term: floor, Version: floor, NextID: cluster.ReplicaID(floor), Unseen: 1}
+	r := wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}, Term: floor, Version: floor, NextID: cluster.ReplicaID(floor), Unseen: 1, KnowsSplits: true}
 	for _, h := range replicas {
 		r.Term = max(r.Term, h.Term, h.LastTerm)
 		for _, c := range h.configs() {
 			r.Version, r.NextID, r.Unseen = max(r.Version, c.Version), max(r.NextID, c.NextID), max(r.Unseen, c.NextID)
+			r.Depth = max(r.Depth, c.Depth)
 		}
 	}
 	return r
@@ -196,6 +213,13 @@ func tally(c *cluster.Config, replicas []held) (t cluster.Tally) {
 // configuration, and in those that the best log would then take them through.
 func canElect(best held, copies, replicas []held) bool {
 	newest := slices.MaxFunc(copies, func(a, b held) int { return cmp.Compare(a.Config.Version, b.Config.Version) }).Config
+	mayLead := func(h held) bool {
+		m := newest.Member(h.Replica)
+		return m != nil && m.Role != cluster.Learner && !isHollow(h)
+	}
+	if !slices.ContainsFunc(copies, mayLead) {
+		return false
+	}
 	for _, c := range append([]cluster.Config{newest}, best.Later...) {
 		if c.Version >= newest.Version && !c.Carries(tally(&c, replicas)) {
 			return false

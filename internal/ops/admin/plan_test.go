@@ -61,7 +61,7 @@ func TestPlan(t *testing.T) {
 				}
 				survivors = append(survivors, Survivor{Node: cluster.NodeID(i + 1), Inspection: wire.Inspection{Replicas: facts{f}}})
 			}
-			repairs := append(Plan([]cluster.ShardID{0}, survivors), Repair{})
+			repairs := append(Plan(roots(0), survivors), Repair{})
 			if got := repairs[0]; got.Node != c.from || got.Loss != c.loss {
 				t.Fatalf("from node %d with %q, want node %d with %q", got.Node, got.Loss, c.from, c.loss)
 			}
@@ -70,7 +70,7 @@ func TestPlan(t *testing.T) {
 }
 
 func TestPlanOutbidsEverySurvivor(t *testing.T) {
-	repairs := Plan([]cluster.ShardID{3, 4}, []Survivor{
+	repairs := Plan(roots(3, 4), []Survivor{
 		{Node: 1, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{{Shard: 3, Replica: 1, Term: 2, LastTerm: 2, Config: voters(5)}, {Shard: 4, Replica: 8, Term: 6}}}},
 		{Node: 2, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{{Shard: 3, Replica: 2, Term: 7, LastTerm: 1, Config: voters(5), Later: []cluster.Config{{Version: 2, NextID: 9}}}}}},
 	})
@@ -84,7 +84,7 @@ func TestPlanOutbidsEverySurvivor(t *testing.T) {
 
 func TestPlanOutbidsARecoveryThatLeftNoTrace(t *testing.T) {
 	at := func(time cluster.Millis) wire.Rebuild {
-		return Plan([]cluster.ShardID{0}, []Survivor{{Node: 1, Inspection: wire.Inspection{Time: time}}})[0].Rebuild
+		return Plan(roots(0), []Survivor{{Node: 1, Inspection: wire.Inspection{Time: time}}})[0].Rebuild
 	}
 	// A rebuild leaps by 1<<20, and the shard then goes through as many changes again.
 	const used = 2 << 20
@@ -96,7 +96,7 @@ func TestPlanOutbidsARecoveryThatLeftNoTrace(t *testing.T) {
 
 // Two commands at once, of which one is ahead, must not each recreate a shard on another machine.
 func TestAnEmptyShardsHostDoesNotDependOnOtherRepairs(t *testing.T) {
-	shards, survivors := []cluster.ShardID{0, 1}, []Survivor{{Node: 1}, {Node: 2}, {Node: 3}}
+	shards, survivors := roots(0, 1), []Survivor{{Node: 1}, {Node: 2}, {Node: 3}}
 	first := Plan(shards, survivors)
 	survivors[0].Replicas = []wire.ReplicaFacts{{HasLeader: true}}
 	if second := Plan(shards, survivors); len(second) != 1 || second[0].Node != first[1].Node {
@@ -108,7 +108,7 @@ func TestAnEmptyShardsHostDoesNotDependOnOtherRepairs(t *testing.T) {
 func TestSurvivorsThatWereOffCannotSayThatNothingIsMissing(t *testing.T) {
 	for unled, want := range map[bool]Loss{false: NoLoss, true: Unwitnessed} {
 		facts := wire.ReplicaFacts{Replica: 1, Config: voters(2), Unled: unled}
-		if got := Plan([]cluster.ShardID{0}, []Survivor{{Node: 1, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{facts}}}}); got[0].Loss != want {
+		if got := Plan(roots(0), []Survivor{{Node: 1, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{facts}}}}); got[0].Loss != want {
 			t.Errorf("got %q, want %q", got[0].Loss, want)
 		}
 	}

@@ -103,7 +103,7 @@ func (r *Recovery) Name(id cluster.NodeID) string {
 type cellRecovery struct {
 	census
 	spec   cluster.Spec
-	shards []cluster.ShardID
+	shards Scope
 	lost   []cluster.NodeID
 	// survivors are the machines that answer, in the same order.
 	survivors       []Survivor
@@ -197,7 +197,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		return plan, ErrPlanWorsened
 	}
 	for _, cell := range cells {
-		unfinished = errors.Join(unfinished, c.rebuild(ctx, cell))
+		unfinished = errors.Join(unfinished, c.rebuildAll(ctx, cell))
 	}
 	return plan, errors.Join(unfinished, plan.outcome())
 }
@@ -226,9 +226,10 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []
 			return nil, nil, err
 		}
 	}
-	for _, census := range all {
+	parts, scopes := scopesOf(v.spec, all)
+	for i, census := range parts {
 		answering = append(answering, census.answering...)
-		cell := &cellRecovery{census: census, spec: v.spec, shards: v.owners.ShardsIn(census.cell), discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
+		cell := &cellRecovery{census: census, spec: v.spec, shards: scopes[i], discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
 		var unnamed []string
 		for _, m := range census.quiet {
 			idle := m.Gone || m.Fenced
@@ -287,7 +288,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 // gather asks the survivors what they hold.
 func (c *Client) gather(ctx context.Context, cell *cellRecovery) error {
 	shards := cell.shards
-	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, &wire.Inspect{Shards: shards})
+	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, shards.Question())
 	if err != nil {
 		return fmt.Errorf("inspect cell %d: %w", cell.cell, err)
 	}
@@ -331,7 +332,7 @@ func (cell *cellRecovery) adopt(repairs []Repair) {
 }
 
 // inspectTwins asks at each address where a survivor may have a twin. One that does not answer has stopped.
-func (c *Client) inspectTwins(ctx context.Context, cell *cellRecovery, shards []cluster.ShardID, survivors []Survivor) (twins []Survivor, err error) {
+func (c *Client) inspectTwins(ctx context.Context, cell *cellRecovery, shards Scope, survivors []Survivor) (twins []Survivor, err error) {
 	leads := slices.DeleteFunc(TwinLeads(shards, survivors), func(lead cluster.Contact) bool {
 		met := slices.ContainsFunc(survivors, func(s Survivor) bool { return s.Twin == lead.Addr })
 		return !met && slices.Contains(cell.vacant, lead)
@@ -346,7 +347,7 @@ func (c *Client) inspectTwins(ctx context.Context, cell *cellRecovery, shards []
 				round = append(round, lead)
 			}
 		}
-		answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, round, c.timeout, &wire.Inspect{Shards: shards})
+		answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, round, c.timeout, shards.Question())
 		if err != nil {
 			return nil, err
 		}
@@ -391,7 +392,8 @@ func (c *Client) fence(ctx context.Context, cell *cellRecovery) error {
 }
 
 func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
-	if len(cell.repairs) == 0 {
+	repairs := slices.DeleteFunc(slices.Clone(cell.repairs), isUnborn)
+	if len(repairs) == 0 {
 		return nil
 	}
 	s, err := c.open(cell.spec.ID)
@@ -403,8 +405,8 @@ func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
 	for _, contact := range cell.contacts() {
 		contacts[contact.ID] = contact
 	}
-	for i := range cell.repairs {
-		pending[cell.repairs[i].Shard()] = &cell.repairs[i]
+	for i := range repairs {
+		pending[repairs[i].Shard()] = &repairs[i]
 	}
 	var failures []error
 	err = s.converse(ctx, commandTimeouts*c.timeout, slowResend, func() {

@@ -25,7 +25,7 @@ func (e *TwinsError) Error() string {
 
 // TwinLeads returns the addresses at which a survivor may have a twin: where it has met one and, if a shard
 // needs a repair, wherever else any survivor has seen it. Twins take seconds to meet, or for ever if nobody else is left.
-func TwinLeads(shards []cluster.ShardID, survivors []Survivor) (leads []cluster.Contact) {
+func TwinLeads(shards Scope, survivors []Survivor) (leads []cluster.Contact) {
 	var moved []cluster.Contact
 	for _, s := range survivors {
 		if moved = append(moved, s.Moved...); s.Twin != "" {
@@ -45,7 +45,7 @@ func TwinLeads(shards []cluster.ShardID, survivors []Survivor) (leads []cluster.
 
 // CheckTwins returns a *TwinsError if a survivor has a twin, and some shard needs a repair
 // with either of the two as the survivor. twins are the answers from TwinLeads.
-func CheckTwins(shards []cluster.ShardID, survivors, twins []Survivor) error {
+func CheckTwins(shards Scope, survivors, twins []Survivor) error {
 	for _, twin := range twins {
 		at := slices.IndexFunc(survivors, func(s Survivor) bool { return s.Node == twin.Node })
 		// One process may answer at two addresses. Of those that name no boot, only one that was met is known to be another.

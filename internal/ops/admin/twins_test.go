@@ -21,7 +21,7 @@ func TestWhichTwinToKeep(t *testing.T) {
 		}
 		return s
 	}
-	shards := []cluster.ShardID{0, 1, 2}
+	shards := roots(0, 1, 2)
 	for name, c := range map[string]struct {
 		better, worse, other []uint64
 		warns                bool
@@ -82,7 +82,7 @@ func TestRecoverWaitsUntilATwinIsStopped(t *testing.T) {
 }
 
 func TestAnotherAddressIsATwinOnlyWithAnotherProcess(t *testing.T) {
-	shards := []cluster.ShardID{0}
+	shards := roots(0)
 	at := func(node cluster.NodeID, addr string, boot cluster.BootID) Survivor {
 		facts := wire.ReplicaFacts{Replica: cluster.ReplicaID(node), LastTerm: 1, LastIndex: 5, Config: voters(5)}
 		return Survivor{Node: node, Addr: addr, Inspection: wire.Inspection{Boot: boot, Replicas: []wire.ReplicaFacts{facts}}}

@@ -22,7 +22,7 @@ func (v *verified) add(repairs []Repair) verified {
 	fresh := verified{}
 	for _, r := range repairs {
 		nodes := r.Discards
-		if r.Loss != AllLost {
+		if r.Loss != AllLost && !r.Unborn {
 			nodes = append(slices.Clip(nodes), r.Node)
 		}
 		for _, node := range nodes {

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// No list of a cluster's shards survives a disaster. A recovery takes every split of which any survivor has a trace: a
+// replica of either half, or a planner's memory. So it rebuilds no shard over a child that may live on.
+
+// Scope is the shards that are recovered together: some roots, and all that have come of them.
+type Scope struct {
+	Spec  cluster.Spec
+	Roots []cluster.ShardID
+}
+
+// Question returns what to ask each survivor.
+func (s Scope) Question() *wire.Inspect { return &wire.Inspect{Shards: s.Roots, All: true} }
+
+// shards returns the map that the survivors know of together, and its shards that are in the scope. Parents come before their children.
+func (s Scope) shards(survivors []Survivor) (owners cluster.Map, shards []cluster.ShardID) {
+	owners = s.Spec.Map()
+	for i := range survivors {
+		for _, facts := range survivors[i].Replicas {
+			owners = owners.With(facts.Shard, max(facts.Config.Depth, s.Spec.BornAt(facts.Shard)))
+		}
+		for shard, depth := range survivors[i].Depths {
+			owners = owners.With(shard, depth)
+		}
+	}
+	for _, root := range s.Roots {
+		for r := range owners.Over(s.Spec.Hashes(root, 0)) {
+			shards = append(shards, r.Shard)
+		}
+	}
+	slices.Sort(shards)
+	return owners, shards
+}
+
+// forebears returns the replicas of other shards that still have a child's rows, since they are from before its birth.
+func (s Scope) forebears(child cluster.ShardID, byShard map[cluster.ShardID][]held) (found []held) {
+	for ; s.Spec.BornAt(child) > 0; child = s.Spec.Parent(child) {
+		for _, h := range byShard[s.Spec.Parent(child)] {
+			if len(h.Config.Members) > 0 && h.Config.Depth < s.Spec.BornAt(child) {
+				found = append(found, h)
+			}
+		}
+	}
+	return found
+}
+
+// bearer returns one of those that is going to split, or nil. It does when its shard is rebuilt from it, or has a leader to follow.
+func bearer(forebears []held, repairs []Repair) *held {
+	for i, h := range forebears {
+		at := slices.IndexFunc(repairs, func(r Repair) bool { return r.Shard() == h.Shard })
+		if !h.Unreadable && (at < 0 || repairs[at].Node == h.node) {
+			return &forebears[i]
+		}
+	}
+	return nil
+}
+
+func isUnborn(r Repair) bool { return r.Unborn }
+
+// rebuildAll makes a cell's repairs. Those of the Unborn are planned again once the others are made, which gives them copies.
+func (c *Client) rebuildAll(ctx context.Context, cell *cellRecovery) error {
+	var began time.Time
+	for {
+		unborn := map[cluster.ShardID]bool{}
+		for _, r := range cell.repairs {
+			unborn[r.Shard()] = r.Unborn
+		}
+		if err := c.rebuild(ctx, cell); err != nil || !slices.ContainsFunc(cell.repairs, isUnborn) {
+			return err
+		}
+		if began.IsZero() {
+			began = time.Now()
+		} else if time.Sleep(quickResend); time.Since(began) > commandTimeouts*c.timeout {
+			return fmt.Errorf("%s has yet to be split from its parent, so run this again", ShardLabel(cell.repairs[slices.IndexFunc(cell.repairs, isUnborn)].Shard()))
+		}
+		if err := c.inspect(ctx, cell); err != nil {
+			return err
+		}
+		cell.repairs = slices.DeleteFunc(cell.repairs, func(r Repair) bool { return !unborn[r.Shard()] })
+		if at := slices.IndexFunc(cell.repairs, func(r Repair) bool { return r.Loss == AllLost }); at >= 0 {
+			return fmt.Errorf("%s has not got the copy that was planned, so run this again", ShardLabel(cell.repairs[at].Shard()))
+		}
+	}
+}
+
+// scopesOf returns the parts of a cluster that are recovered by themselves, and their shards. Those are its cells, until one is added.
+// From then on any shard may have members in any cell, so there is one part, which counts as cell 0.
+func scopesOf(spec cluster.Spec, cells []census) (parts []census, scopes []Scope) {
+	founded := spec.Map()
+	if len(cells) <= int(spec.Cells) {
+		for _, c := range cells {
+			scopes = append(scopes, Scope{spec, founded.ShardsIn(c.cell)})
+		}
+		return cells, scopes
+	}
+	whole, scope := census{}, Scope{Spec: spec}
+	for _, c := range cells {
+		whole.answering, whole.quiet = append(whole.answering, c.answering...), append(whole.quiet, c.quiet...)
+		scope.Roots = append(scope.Roots, founded.ShardsIn(c.cell)...)
+	}
+	return []census{whole}, []Scope{scope}
+}
