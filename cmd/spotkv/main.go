@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	_ "golang.org/x/crypto/x509roots/fallback" // for S3, since the image has no certificates
 )
 
 // commands has one line for each command. Each lives in a file of its own, and

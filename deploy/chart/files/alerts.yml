@@ -1,0 +1,124 @@
+# Prometheus alert rules. docs/monitoring.md has the scrape jobs that they expect,
+# and what to do about each. Several processes report the cluster, and one that cannot
+# reach a cell counts its shards as unavailable and without copies. So those rules take
+# the least of the reports, and the others the greatest.
+groups:
+  - name: spotkv
+    rules:
+      - alert: SpotkvShardsUnavailable
+        expr: min by (cluster) (spotkv_cluster_shards{state="unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards take neither reads nor writes"
+      - alert: SpotkvShardsParked
+        expr: max by (cluster) (spotkv_cluster_shards{state="parked"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards refuse writes until three pools hold a copy"
+      - alert: SpotkvShardsAtRisk
+        expr: min by (cluster) (sum without (copies) (spotkv_cluster_shards_by_safe_copies{copies=~"[0-3]"})) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have three safe copies or fewer"
+      - alert: SpotkvShardsDegraded
+        expr: max by (cluster) (spotkv_cluster_shards{state="degraded"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards are not back to five copies, well spread over zones"
+      - alert: SpotkvStandbysMissing
+        # A large fleet is always rebuilding a few in a hundred. None is wanted while they are off, or with five pools.
+        expr: max by (cluster) (spotkv_cluster_standbys_wanted - spotkv_cluster_standbys > spotkv_cluster_standbys_wanted / 10)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have no standby, so a wave would have to copy them against its deadline"
+      - alert: SpotkvClusterUnreachable
+        # A cluster is known by its targets, or for a day after discovery has lost them all.
+        expr: |
+          (max by (cluster) (up{job="spotkv-cluster"}) or max by (cluster) (max_over_time(spotkv_cluster_up[1d])))
+            unless on (cluster) spotkv_cluster_up == 1
+          or on () absent(spotkv_cluster_up)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No process can report the state of the cluster
+      - alert: SpotkvCommandsFailing
+        expr: sum by (cluster) (rate(spotkv_gateway_failures_total[2m])) > 0.001 * sum by (cluster) (rate(spotkv_gateway_commands_total[2m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} commands a second get NOTAPPLIED or UNKNOWN"
+      - alert: SpotkvSlow
+        expr: histogram_quantile(0.99, sum by (cluster, kind, le) (rate(spotkv_gateway_call_seconds_bucket[2m]))) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The p99 of {{ $labels.kind }}s is {{ $value | humanizeDuration }}"
+      - record: cluster:spot_pools:count
+        expr: |
+          count by (cluster) (max by (cluster, pool) (spotkv_pool_machines{state="staying", market="spot"}) > 0)
+          or 0 * max by (cluster) (spotkv_cluster_up == 1)
+      - alert: SpotkvFewPools
+        # Five are enough for a cluster that was built on five.
+        expr: cluster:spot_pools:count < 5 or cluster:spot_pools:count == 5 < max_over_time(cluster:spot_pools:count[1d])
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Only {{ $value }} spot pools have machines, so the loss of one cannot be repaired on spot"
+      - alert: SpotkvPoolShort
+        expr: max by (cluster, pool) (spotkv_pool_machines_wanted) - max by (cluster, pool) (spotkv_pool_machines{state="staying"}) > 0
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Pool {{ $labels.pool }} lacks {{ $value }} machines"
+      - alert: SpotkvMachineFull
+        expr: spotkv_node_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is full, and its shards refuse new data"
+      - alert: SpotkvDiskLow
+        expr: spotkv_node_disk_free_bytes < spotkv_node_replica_bytes / 4 or spotkv_node_disk_free_bytes < 1e9
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value | humanize }}B of free disk"
+      - alert: SpotkvResourceLow
+        expr: spotkv_node_resource_low == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of inodes or file descriptors"
+      - alert: SpotkvDiskAiling
+        expr: spotkv_node_ailing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is hung or takes no writes"
+      - alert: SpotkvDiskDamaging
+        expr: increase(spotkv_node_damaged_replicas_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has damaged a replica"
+      - alert: SpotkvMachineSlow
+        expr: spotkv_node_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its neighbours, and its work is moved elsewhere"
+      - alert: SpotkvNoticesUnreadable
+        expr: spotkv_node_metadata_up == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its notices, and would be lost without warning"
+      - alert: SpotkvNodeSaturated
+        expr: rate(spotkv_node_busy_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The thread of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"

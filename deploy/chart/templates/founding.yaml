@@ -1,0 +1,23 @@
+{{- /* An upgrade must never found an empty cluster in place of one that is down. */ -}}
+{{- if .Release.IsInstall }}
+{{- $it := dict "root" . "role" "founding" "own" .Values.gateway }}
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-founding
+  labels: {{- include "spotkv.labels" $it | nindent 4 }}
+spec:
+  template:
+    metadata:
+      labels: {{- include "spotkv.labels" $it | nindent 8 }}
+    spec:
+      {{- include "spotkv.pod" $it | nindent 6 }}
+      automountServiceAccountToken: false
+      restartPolicy: OnFailure
+      containers:
+        - {{ include "spotkv.container" $it | indent 10 | trim }}
+          args: [init, --machines={{ add .Values.spot.replicas .Values.onDemand.replicas }}, --timeout=1h]
+          volumeMounts: [{name: secrets, mountPath: /etc/spotkv}]
+      volumes:
+        - {name: secrets, secret: {secretName: {{ .Values.secret | quote }}, items: [{key: cluster.secret, path: cluster.secret}]}}
+{{- end }}

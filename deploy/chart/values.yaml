@@ -1,0 +1,50 @@
+# docs/kubernetes.md has the steps. The first two values have no default.
+
+# Where you pushed the image that deploy/package built.
+image: ""
+# Whose metadata service gives the notices: aws, gcp or azure. With none, only SIGTERM does.
+cloud: ""
+
+imagePullSecrets: []
+# The Secret with cluster.secret, gateway.secret, http.password and users.acl.
+secret: spotkv
+
+# Nodes on spot machines, one on each. Their data lasts as long as their pods.
+spot:
+  # Lower this by one at a time, since Kubernetes stops all the surplus at once.
+  replicas: 12
+  # They run only on machines with the label spotkv-pool, and spread evenly over its values.
+  nodeSelector: {}
+  tolerations: [{key: spotkv, operator: Exists}]
+  cpu: 1
+  memoryMB: 3072
+  diskGB: 72
+  args: []
+
+# Nodes on on-demand machines. They are the seeds, and hold the anchors on volumes.
+onDemand:
+  replicas: 5
+  # Without Karpenter, set this key to null, and give another that rules out spot machines.
+  nodeSelector: {karpenter.sh/capacity-type: on-demand}
+  tolerations: [{key: spotkv, operator: Exists}]
+  cpu: 1
+  memoryMB: 3072
+  diskGB: 100
+  storageClass: ""
+  args: []
+
+gateway:
+  replicas: 3
+  nodeSelector: {karpenter.sh/capacity-type: on-demand}
+  tolerations: [{key: spotkv, operator: Exists}]
+  cpu: 1
+  memoryMB: 1024
+  # A Secret of the type kubernetes.io/tls, to serve clients over TLS.
+  tlsSecret: ""
+  args: []
+
+monitoring:
+  # Adds scraping and alerts for the Prometheus operator, and a dashboard for Grafana's sidecar.
+  enabled: false
+  # The labels by which your Prometheus selects them.
+  labels: {}

@@ -1,0 +1,23 @@
+locals {
+  common = {
+    seed               = [for seed in aws_network_interface.seed : "${seed.private_ip}:7000"]
+    http-password-file = "/etc/spotkv/http.password"
+    log-format         = "json"
+  }
+  settings = {
+    node = merge(local.common, {
+      secret-file = "/etc/spotkv/cluster.secret"
+      node        = merge({ dir = "/var/lib/spotkv/data", listen = "0.0.0.0:7000", http = "0.0.0.0:7001", cloud = "aws" }, var.node_settings)
+    })
+    gateway = merge(local.common, {
+      secret-file = "/etc/spotkv/gateway.secret"
+      gateway     = { listen = "0.0.0.0:6379", http = "0.0.0.0:7001", cloud = "aws", users-file = "/etc/spotkv/users.acl" }
+    })
+  }
+  boot = {
+    for kind, role in { spot = "node", seed = "node", gateway = "gateway" } : kind => base64encode(templatefile("${path.module}/boot.sh.tftpl", {
+      role = role, on_demand = kind == "seed", settings = yamlencode(local.settings[role]), secrets = local.secrets[role],
+      name = var.name, region = local.region, package = var.package,
+    }))
+  }
+}

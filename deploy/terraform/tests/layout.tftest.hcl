@@ -1,0 +1,44 @@
+mock_provider "aws" {
+  mock_resource "aws_network_interface" {
+    defaults = { private_ip = "10.0.0.9" }
+  }
+  mock_resource "aws_launch_template" {
+    defaults = { id = "lt-0123456789abcdef0" }
+  }
+  mock_resource "aws_lb" {
+    defaults = { arn = "arn:aws:elasticloadbalancing:us-east-1:111122223333:loadbalancer/net/spotkv/1" }
+  }
+  mock_resource "aws_lb_target_group" {
+    defaults = { arn = "arn:aws:elasticloadbalancing:us-east-1:111122223333:targetgroup/spotkv/1" }
+  }
+}
+
+variables {
+  subnet_ids   = ["subnet-a", "subnet-b", "subnet-c"]
+  image_id     = "ami-1"
+  package      = { bucket = "packages", key = "spotkv.deb" }
+  client_cidrs = ["10.0.0.0/16"]
+}
+
+run "defaults" {
+  assert {
+    condition     = length(aws_autoscaling_group.pool) == 9 && endswith(output.founding_command, "--machines 23")
+    error_message = "There should be nine pools of two, and five seeds."
+  }
+  assert {
+    condition     = !strcontains("${aws_iam_role_policy.machine["gateway"].policy}${base64decode(aws_launch_template.gateway.user_data)}", "cluster.secret")
+    error_message = "Gateways must not get the cluster's secret."
+  }
+  assert {
+    condition     = strcontains(base64decode(aws_instance.seed[0].user_data_base64), "ON_DEMAND=true") && strcontains(base64decode(aws_launch_template.spot["m6gd.large"].user_data), "ON_DEMAND=false")
+    error_message = "Only the seeds are on demand."
+  }
+}
+
+run "too_few_pools" {
+  command = plan
+  variables {
+    spot_types = ["m6gd.large"]
+  }
+  expect_failures = [var.spot_types]
+}

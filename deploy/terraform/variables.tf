@@ -1,0 +1,82 @@
+terraform {
+  required_version = ">= 1.7"
+  required_providers {
+    aws = { source = "hashicorp/aws", version = "~> 6.0" }
+  }
+}
+
+variable "name" {
+  description = "Starts the name of every resource. The secrets are NAME/cluster.secret, NAME/gateway.secret, NAME/http.password and NAME/users.acl in Secrets Manager."
+  type        = string
+  default     = "spotkv"
+  validation {
+    condition     = can(regex("^[a-z][a-z0-9-]{0,23}$", var.name))
+    error_message = "The name must be up to 24 small letters, digits and hyphens, and start with a letter."
+  }
+}
+
+variable "subnet_ids" {
+  description = "Three private subnets of one VPC, each in another zone. They must reach S3 and Secrets Manager."
+  type        = list(string)
+  validation {
+    condition     = length(distinct(var.subnet_ids)) == 3
+    error_message = "Give three subnets."
+  }
+}
+
+variable "image_id" {
+  description = "A Debian or Ubuntu AMI with cloud-init and the aws command, for the processor of all the types below."
+  type        = string
+}
+
+variable "package" {
+  description = "Where in S3 you put the Debian package that deploy/package built."
+  type        = object({ bucket = string, key = string })
+}
+
+variable "client_cidrs" {
+  description = "Who may reach the gateways, and the HTTP port of every machine."
+  type        = list(string)
+}
+
+variable "spot_types" {
+  description = "Types with local NVMe. Each makes a pool in each zone."
+  type        = set(string)
+  default     = ["m6gd.large", "m7gd.large", "r6gd.large"]
+  validation {
+    condition     = length(var.spot_types) >= 2
+    error_message = "A cluster needs six pools, so give two types or more."
+  }
+}
+
+variable "machines_per_pool" {
+  description = "The least size of each pool. It may be scaled up to three times that."
+  type        = number
+  default     = 2
+  validation {
+    condition     = var.machines_per_pool >= 1
+    error_message = "A pool needs a machine."
+  }
+}
+
+variable "on_demand" {
+  description = "The seeds, which hold the anchors. Their type needs local NVMe."
+  type        = object({ count = optional(number, 5), type = optional(string, "m6gd.large") })
+  default     = {}
+  validation {
+    condition     = var.on_demand.count >= 2
+    error_message = "A cluster needs two on-demand machines or more."
+  }
+}
+
+variable "gateways" {
+  description = "On-demand machines behind an internal load balancer."
+  type        = object({ count = optional(number, 3), type = optional(string, "m6g.large") })
+  default     = {}
+}
+
+variable "node_settings" {
+  description = "Flags of spotkv node. The defaults suit the default types."
+  type        = map(string)
+  default     = { memory-mb = 3072, link-mbit = 750 }
+}
