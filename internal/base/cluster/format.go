@@ -19,6 +19,7 @@ const Format5 Format = 5
 //   - keyspace events: their item in entries, their errands, and the rows of alarms
 //   - a date that differs from the running time, and the anchor of a node's clock in its identity
 //   - keys that hold streams
+//   - scripts that carry their user's rights
 //   - the atlas's word on growth, and cells that are added
 //   - packed reports
 //   - splits: the depth in configurations, requests and routes, and tables that several shards share

@@ -21,15 +21,15 @@ const (
 	scriptDenied = "ERR ACL failure in script: "
 )
 
-// Confines reports whether Confine changes anything.
-func (r *Rights) Confines() bool { return r.header != nil }
+// Header returns what Confine adds. It is empty if the user's scripts may do anything.
+func (r *Rights) Header() string { return r.header }
 
 // Confine returns the source of a script that can do no more than the user.
 func (r *Rights) Confine(source []byte) []byte {
-	if r.header == nil {
+	if r.header == "" {
 		return source
 	}
-	return slices.Concat(r.header, source)
+	return slices.Concat([]byte(r.header), source)
 }
 
 // Recheck is Check for an encoded command that earlier rights allowed. It returns the command as these would have queued it.

@@ -15,7 +15,7 @@ type Rights struct {
 	acts      []act
 	unlimited bool
 	// header goes before the user's scripts, unless those may do anything. See confine.go.
-	header []byte
+	header string
 }
 
 // selector is one set of rules. A command needs one that allows all of it.

@@ -58,7 +58,7 @@ func (r *Rules) Of(user string) (*Rights, error) {
 	rights.unlimited = anyData && !slices.Contains(own.allowed[1:], false)
 	for i, a := range rights.acts[1:] {
 		if !anyData || (!own.allowed[1+i] && a.spec.OnShard()) {
-			rights.header = fmt.Appendf(nil, "%s%s%s\n", rightsMark, user, r.text)
+			rights.header = fmt.Sprintf("%s%s%s\n", rightsMark, user, r.text)
 			break
 		}
 	}

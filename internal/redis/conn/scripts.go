@@ -19,6 +19,20 @@ func (s *Shared) rememberScript(sha string, source []byte) {
 	}
 }
 
+// confine is Rights.Confine, without a copy of a large source at each call.
+func (s *Shared) confine(r *command.Rights, sha string, source []byte) []byte {
+	if r.Header() == "" || len(source) > script.MaxSourceBytes {
+		return r.Confine(source)
+	}
+	name := sha + r.Header()
+	confined, ok := s.confined.Get(name)
+	if !ok {
+		confined = r.Confine(source)
+		s.confined.Add(name, confined, len(confined))
+	}
+	return confined
+}
+
 // scriptStore is for stored scripts. Storing one changes no key, so it holds up none if its outcome is unknown.
 func (s *Shared) scriptStore(caller Caller, within time.Duration) command.Keyspace {
 	return s.keyspaceOver(0, func(call router.Call) router.Result {
@@ -34,23 +48,25 @@ func (s *Shared) scriptStore(caller Caller, within time.Duration) command.Keyspa
 func (c *session) routeScript(args, eval command.Args) error {
 	s, spec := c.shared, command.Lookup(eval[0])
 	bySHA := strings.HasPrefix(spec.Name, "evalsha")
+	var sha string
 	route := func(source []byte) error {
 		if source != nil {
 			eval[0], eval[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
 		}
-		if user := c.login.user; user.Confines() && s.Backend.Format() < cluster.Format6 {
+		if user := c.login.user; user.Header() != "" && s.Backend.Format() < cluster.Format6 {
 			return command.Errorf("scripts of a user with limited rights need every node to be upgraded")
 		} else if source != nil || !bySHA {
-			eval[1] = user.Confine(eval[1])
+			eval[1] = s.confine(user.Rights, sha, eval[1])
 		}
 		return c.route(command.Lookup(args[0]), args)
 	}
 	if !bySHA {
 		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.
-		s.rememberScript(script.SHA(eval[1]), eval[1])
+		sha = script.SHA(eval[1])
+		s.rememberScript(sha, eval[1])
 		return route(nil)
 	}
-	sha := strings.ToLower(string(eval[1]))
+	sha = strings.ToLower(string(eval[1]))
 	if source, ok := s.scripts.Get(sha); ok {
 		return route(source)
 	}

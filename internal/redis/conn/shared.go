@@ -70,13 +70,14 @@ type Shared struct {
 	longestWait time.Duration // of a lone read
 	coordinator *txn.Coordinator
 	// scripts maps a SHA-1 to its script. A shard is always sent the source, so a script runs wherever its keys are.
-	scripts *script.Cache[[]byte]
-	fences  fences
-	uses    uses
-	reserve reserve
-	room    waitingRoom
-	lines   *waiting.Lines
-	hub     *pubsub.Hub
+	scripts  *script.Cache[[]byte]
+	confined *script.Cache[[]byte] // see confine
+	fences   fences
+	uses     uses
+	reserve  reserve
+	room     waitingRoom
+	lines    *waiting.Lines
+	hub      *pubsub.Hub
 	// failsAt is when a stopping gateway gives up all calls, or zero.
 	failsAt atomic.Int64
 
@@ -100,7 +101,8 @@ type Shared struct {
 func New(p Process, o Options) *Shared {
 	s := &Shared{
 		Options: o, Process: p, firstMap: o.Backend.Map(), started: p.Now(), longestWait: cmp.Or(o.Hold, math.MaxInt64),
-		scripts: script.NewCache[[]byte](), counts: newCommandCounts(), room: waitingRoom{lines: map[cluster.ShardID]*line{}},
+		scripts: script.NewCache[[]byte](), confined: script.NewCache[[]byte](),
+		counts: newCommandCounts(), room: waitingRoom{lines: map[cluster.ShardID]*line{}},
 	}
 	s.Users = cmp.Or(o.Users, acl.Open())
 	s.Hold = cmp.Or(o.Hold, router.DefaultHold)
