@@ -12,20 +12,35 @@ import (
 // same, which may need its vote. So it leaves a hollow replica, which has no rows, and a log that ends before the split.
 // To Raft that is a voter which is far behind. It never leads, attests or is copied, and a snapshot makes it whole.
 
-// leaveHollows is for a replica that the disk has just been told to replace or drop, and whose shard has reached a depth.
-func leaveHollows(old *Replica, depth cluster.Depth) {
+// parting is what a replica that goes passes on to the children that it never had.
+type parting struct {
+	// depth is the greatest that its shard is known to have reached.
+	depth cluster.Depth
+	// doubt is its own from before it was set aside, which says nothing of its children.
+	doubt uint64
+}
+
+func partingOf(r *Replica, depth cluster.Depth) *parting {
+	if p := r.parting; p != nil {
+		return &parting{max(p.depth, depth), p.doubt}
+	}
+	return &parting{depth, r.voice.doubt | r.state.Life&blankBit}
+}
+
+// leaveHollows is for a replica that the disk has just been told to replace or drop.
+func leaveHollows(old *Replica, p *parting) {
 	h, was := old.host, &old.state
-	if (was.Life|old.voice.doubt)&blankBit != 0 || !h.Spec.Valid(old.shard, depth) {
+	if p.doubt&blankBit != 0 || !h.Spec.Valid(old.shard, p.depth) {
 		return
 	}
-	for shard := range h.Spec.Children(old.shard, was.Config.Depth, depth) {
+	for shard := range h.Spec.Children(old.shard, was.Config.Depth, p.depth) {
 		s := State{
 			Format: stateFormat, Life: h.draw(false), Replica: was.Replica, Hard: disk.HardState{Term: was.AppliedTerm, Commit: was.Applied},
 			Applied: was.Applied, AppliedTerm: was.AppliedTerm, Config: was.Config, Admissions: was.Admissions, Hollow: true,
 		}
 		s.Config.Depth = h.Spec.BornAt(shard)
 		r := h.newReplica(shard, s)
-		if old.voice.doubt == 0 {
+		if p.doubt == 0 {
 			r.voice.doubt = 0
 		}
 		h.put(r)

@@ -41,8 +41,8 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 	if notice.Index != 0 {
 		r.sparing.keeper, r.sparing.told = cluster.NodeID(notice.Index), r.now()
 	}
-	if !notice.Reject {
-		r.phase, r.leftAt = removed, cluster.Depth(notice.Commit)
+	if r.parting = partingOf(r, cluster.Depth(notice.Commit)); !notice.Reject {
+		r.phase = removed
 	} else if r.setAside(); r.leader != nil {
 		r.raft.LearnTerm(r.Term() + 1)
 	}

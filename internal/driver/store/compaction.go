@@ -176,6 +176,8 @@ func (s *Store) runMerges(batch []merge, worker *compactor, out *output) error {
 				next.tables = slices.Concat(next.tables[:at], merged[i], next.tables[at+len(m.tables):])
 				if c.shards[next.shard] = &next; m.whole() {
 					next.skipped.Store(0)
+				}
+				if len(m.tables) == len(m.of.tables) {
 					next.clipped = !bytes.Equal(next.span.Hi, m.of.span.Hi) // it may have split meanwhile
 				}
 			}

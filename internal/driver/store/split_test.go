@@ -129,3 +129,16 @@ func TestASplitSharesTablesUntilEachHalfIsMerged(t *testing.T) {
 	}
 	f.check()
 }
+
+func TestAMergeOfTheOldestTablesLeavesTheNewerOnesClipped(t *testing.T) {
+	f, random := newFamily(t, roomy{vfs.NewMem()}), rand.New(rand.NewPCG(1, 1))
+	f.checkpoint(random, 12) // too little for any merge to be due
+	f.checkpoint(random, 12)
+	f.split(0)
+	f.checkpoint(random, 0)
+	lower, out := f.view.versions[0], output{store: f.Store, fs: f.fs}
+	must(t, f.runMerges([]merge{{of: lower, tables: lower.tables[1:]}}, &f.compactors[0], &out))
+	out.release()
+	f.until(func() bool { return f.view.versions[0] != lower })
+	f.check()
+}

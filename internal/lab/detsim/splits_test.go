@@ -352,3 +352,86 @@ func TestTheHalvesAreCountedWhileWritesGoOn(t *testing.T) {
 		}
 	})
 }
+
+// freezeChild keeps the planner's orders for the child from its leader.
+func (c *cradle) freezeChild() (release func(deliver bool)) {
+	return c.ensnare(func(_, _ *host, f *wire.Frame) bool {
+		f.Control = slices.DeleteFunc(f.Control, func(m wire.Control) bool { order, ok := m.(*wire.Order); return ok && order.Shard == child })
+		return false
+	})
+}
+
+func TestMembersThatTheParentHasRemovedStillVoteInTheChild(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		incr, absent := "INCR "+c.keyIn(child, 0), c.followers[:2]
+		c.do(parent, incr)
+		thaw, feed, mend := c.freezeChild(), c.starve(absent...), c.sever(hostsOf(absent)...)
+		c.split()
+		for _, m := range absent {
+			c.spare(m)
+		}
+		if !c.awaitRemoval(absent[0], time.Minute) || !c.awaitRemoval(absent[1], time.Minute) {
+			fail("a shard keeps a member that is cut off", "")
+		}
+		c.destroy(c.leader(child))
+		feed(false)
+		mend()
+		thaw(true)
+		c.expect("a child forgets a saved write", child, incr, ":2")
+	})
+}
+
+func TestAMemberThatSavedASplitKeepsTheChildsRows(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		m := c.followers[0]
+		include := c.exclude(m)
+		tell := c.ensnare(func(_, to *host, f *wire.Frame) bool {
+			return to == &m.host && len(f.Shard) > 0 && c.lead.replicas[parent].replica.Config().Depth > 0
+		})
+		c.split()
+		c.do(parent, "INCR "+c.keyIn(parent, 0))
+		c.orderFetch(m, parent)
+		if !c.await(time.Second, func() bool { return m.replicas[child] != nil }) || m.replicas[child].replica.Hollow() {
+			fail("a member has thrown away rows that it helped to save", "")
+		}
+		tell(false)
+		include(false)
+	})
+}
+
+func TestAHalfIsNotDroppedUntilTheSplitIsStored(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		m := c.followers[0]
+		spare := c.machinesWhere(func(m *machine) bool { return m.replicas[parent] == nil })[0]
+		c.do(parent, "SET "+c.keyIn(child, 0)+" "+strings.Repeat("v", c.setup.checkpointBytes))
+		c.pass(time.Second)
+		// The checkpoint of the split has to wait for this one.
+		m.health.checkpointsStall = true
+		c.do(parent, "SET "+c.keyIn(parent, 0)+" "+strings.Repeat("v", c.setup.checkpointBytes))
+		c.pass(time.Second)
+		c.split()
+		c.sendOrder(c.leader(parent), parent, wire.AddReplica, spare.id, m.replicas[parent].replica.ID())
+		if !c.await(time.Minute, func() bool { return m.replicas[parent] == nil }) {
+			fail("a member that is replaced stays", "")
+		}
+		m.health.checkpointsStall = false
+		c.pass(time.Second)
+	})
+}
+
+func TestASlowLastStepGivesWayToWrites(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		incr := "INCR " + c.keyIn(parent, 0)
+		c.do(parent, incr)
+		c.workTime = time.Second
+		for end := c.now + 5*time.Second; c.now < end; c.pass(20 * time.Millisecond) {
+			c.orderSplit(parent)
+			began := c.now
+			if c.do(parent, incr); c.now-began > 300*time.Millisecond {
+				fail("a split holds a write for too long", "%v", c.now-began)
+			}
+		}
+		c.workTime = 0
+		c.split()
+	})
+}

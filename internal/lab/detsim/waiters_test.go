@@ -79,6 +79,7 @@ func (s *depot) play() {
 	}
 	s.startChannels()
 	events := s.startEvents()
+	s.splits.left = 6
 	s.strike()
 	s.heal()
 	s.quiet = true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/invariant"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
@@ -18,6 +19,7 @@ import (
 
 const (
 	// closeFor is how long new transactions are held for the open ones to end, before they are let in for closeRest.
+	// It bounds the last step too.
 	closeFor, closeRest = HoldFor / 2, time.Second / 2
 	// mostCloses is how often that is tried.
 	mostCloses = 8
@@ -33,6 +35,8 @@ const (
 	// unlocking takes no new locks, and reopened does until it tries again.
 	unlocking
 	reopened
+	// overdue has let writes in again, since the last step was slow, and gives up when that returns.
+	overdue
 	// From here on nothing is proposed but the split.
 	finishing
 	proposed
@@ -80,17 +84,23 @@ func (d *dividing) bars(s *wire.Step) bool {
 }
 
 // waiting reports whether time may take it further.
-func (d *dividing) waiting() bool { return d.stage == unlocking || d.stage == reopened }
+func (d *dividing) waiting() bool {
+	return d.stage == unlocking || d.stage == reopened || d.stage == finishing
+}
 
 // advance follows a change of the locks or the time.
 func (d *dividing) advance() {
 	switch l := d.leader; {
 	case d.stage == unlocking && !l.tip.Txns.AnyPrepared():
 		l.ProposeBatch()
+		d.until = l.front.now + closeFor
 		d.step(finishing)
 	case !d.waiting() || l.front.now < d.until:
 	case d.stage == reopened:
 		d.step(counting)
+	case d.stage == finishing:
+		d.stage = overdue
+		l.shard.RetryHeld()
 	case d.closes == mostCloses:
 		d.giveUp()
 	default:
@@ -127,6 +137,7 @@ func (d *dividing) giveUp() {
 // propose logs the split, with what its last step has changed.
 func (d *dividing) propose(call *eval.Call) {
 	l := d.leader
+	invariant.Check(d.since == l.dropped+len(l.changed) && !l.tip.Txns.AnyPrepared(), "a split's last step has seen every write, and no lock")
 	l.jobs.cancel()
 	l.openBatch(l.front.time) // for what the shard's clock has told
 	l.ProposeBatch()
@@ -171,7 +182,7 @@ type divisionTask struct {
 
 func (t *divisionTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 	d, l := t.dividing, t.dividing.leader
-	if !l.office.MaySplit() || (d.before != nil && d.since < l.dropped) {
+	if d.stage == overdue || !l.office.MaySplit() || (d.before != nil && d.since < l.dropped) {
 		d.giveUp()
 		return nil, false
 	}
@@ -198,7 +209,7 @@ func (t *divisionTask) evaluate(e eval.Evaluator, call *eval.Call) {
 func (t *divisionTask) finish(call *eval.Call) {
 	d, l := t.dividing, t.dividing.leader
 	copies := len(call.Tx.Changes()) > 0 && !t.Last
-	if t.err != nil || !l.office.MaySplit() || (copies && l.admit(nil, cost{logged: call.Tx.Size()}) != admitted) {
+	if t.err != nil || d.stage == overdue || !l.office.MaySplit() || (copies && l.admit(nil, cost{logged: call.Tx.Size()}) != admitted) {
 		d.giveUp()
 		return
 	}

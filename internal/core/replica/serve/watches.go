@@ -271,13 +271,17 @@ func (l *Leader) ForgetWatches() {
 	}
 }
 
-// resign sends the gateways on to the next leader.
+// resign sends the gateways on to the next leader, or to the halves.
 func (w *watches) resign() {
 	for _, c := range w.all {
 		c.forget(func(v *watcher) bool {
 			if v.woken == 0 {
 				v.arrived, v.Stamp = w.leader.front.now, 0
-				w.leader.shard.refuse(v.request, wire.NotLeader)
+				if s := w.leader.shard; s.fits(v.request) {
+					s.refuse(v.request, wire.NotLeader)
+				} else {
+					s.refuse(v.request, wire.Split)
+				}
 			}
 			return true
 		})
