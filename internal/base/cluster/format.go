@@ -25,7 +25,7 @@ const Format5 Format = 5
 //   - splits: the depth in configurations, requests and routes, and tables that several shards share
 //   - commands across shards that run beside their data, and scripts that use undeclared tags
 //   - commits and acknowledgements that go by way of a relay
-//   - trains: the steps from Try on, those that ride on others, and the command _peek
+//   - trains: the steps from Try on, those that ride on others, the command _peek, and rows that name staged values
 //   - polls that one voter carries to two others
 const Format6 Format = 6
 

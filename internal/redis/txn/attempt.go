@@ -23,6 +23,9 @@ type attempt struct {
 	locking, holdsLocks bool
 	// follows means that the ends of other trains have ridden with it.
 	follows bool
+	// ahead is how many came before it in the longest queue, when it drew its ticket at drewAt.
+	ahead  int
+	drewAt time.Duration
 	// twoPhase means that the cluster has no trains yet, or that its job is outranked.
 	twoPhase bool
 	// step has what all its steps share.
@@ -268,7 +271,9 @@ func (a *attempt) call(kind wire.StepKind, p *part, share *command.Share, alone 
 	}
 	switch {
 	case !a.locking || a.visits[p.index].unlogged:
-		return a.read(p, share.ReadBody(proto), evaluated)
+		q := a.read(p, share.ReadBody(proto), evaluated)
+		q.Unproved = a.plan.checkable && a.conflicts == 0
+		return q
 	case a.twoPhase:
 		kind = wire.Prepare
 	}
@@ -485,5 +490,6 @@ func (a *attempt) commit() {
 	c := a.stream.c
 	crowded, everywhere := c.crowded.at(c.mono()), a.plan.all != nil || (a.follows && a.dense())
 	a.disarm()
+	a.gather()
 	c.owe(a.step.ID, a.logged(), func(shard cluster.ShardID) bool { return everywhere || crowded(shard) })
 }

@@ -176,6 +176,8 @@ type plan struct {
 	sources [][]source
 	// all has every command if they are computed. The parts then have only keys.
 	all *command.Share
+	// checkable means that its replies follow from its keys alone, so that a check of those proves a stale read too.
+	checkable bool
 }
 
 // part is one shard's share.
@@ -205,7 +207,9 @@ func newPlan(owners cluster.Map, items []*item) *plan {
 		p.compute(owners, items)
 		return p
 	}
+	p.checkable = true
 	for _, it := range items {
+		p.checkable = p.checkable && len(it.Watches) == 0
 		for key, token := range command.WatchedKeys(it.Watches) {
 			to := p.partOf(owners, cluster.Hash(key))
 			to.share.Watches = append(to.share.Watches, token...)
@@ -272,6 +276,7 @@ func (p *plan) partFor(shard cluster.ShardID) *part {
 func (p *plan) add(owners cluster.Map, it *item, c *placed) {
 	keys, step := c.spec.KeysIn(c.args)
 	to := (*part)(nil)
+	p.checkable = p.checkable && len(c.shards) > 0 && !c.spec.Has(command.Script|command.Wraps)
 	for i := range c.shards {
 		to = p.partOf(owners, cluster.Hash(keys[i*step]))
 		to.names = append(to.names, keys[i*step])

@@ -2,7 +2,9 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -30,7 +32,7 @@ func (a *attempt) enqueue(then func()) {
 		q.take = func(r router.Result) {
 			reply := wire.DecodeStepReply(r.Body)
 			if far = far || reply.Ahead > wire.NearTurn; a.step.Ticket == 0 {
-				ticket = max(ticket, reply.Ticket)
+				ticket, a.ahead = max(ticket, reply.Ticket), max(a.ahead, reply.Ahead)
 			}
 			if reply.Ahead > 0 {
 				c.crowded.keep(p.shard, c.mono()+remembered)
@@ -42,7 +44,7 @@ func (a *attempt) enqueue(then func()) {
 		asks = append(asks, q)
 	}
 	a.round(asks, func() {
-		a.step.Ticket = ticket
+		a.step.Ticket, a.drewAt = ticket, cmp.Or(a.drewAt, c.mono())
 		if err := a.obstacle(); err != nil {
 			a.giveUp(func() { a.fail(err) })
 		} else if far {
@@ -105,4 +107,21 @@ func (a *attempt) board() {
 		a.visits = append(a.visits, make([]visit, len(a.plan.parts)-len(a.visits))...)
 		a.chooseLogged()
 	}
+}
+
+// longestGathering is long enough for a nearby client to send its next requests.
+const longestGathering = 10 * time.Millisecond
+
+// gather has a wide train that has waited for others keep the next one in the yard for half a turn, so that its own clients can come along.
+// That loses no place in the queue, since another gateway's turn has just begun. The clients of a narrow one can board later.
+func (a *attempt) gather() {
+	if a.ahead == 0 || len(a.visits) <= 2*fewReads {
+		return
+	}
+	c, trains := a.stream.c, a.trains
+	a.trains = nil
+	c.options.After(min((c.mono()-a.drewAt)/time.Duration(2*(a.ahead+1)), longestGathering), func() {
+		c.yard.clear(trains)
+		c.admitWaiting()
+	})
 }

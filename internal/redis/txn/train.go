@@ -129,6 +129,7 @@ func (s *Stream) carry(t *train) *job {
 func (j *job) takeOn(t *train) {
 	for _, member := range t.members {
 		j.items, j.write, j.size = append(j.items, member.items...), j.write || member.write, j.size+member.size
+		j.conflicts = max(j.conflicts, member.conflicts)
 		j.queued = j.queued || member.queued // or it could be refused by the locks that the member's last attempt has left
 		if member.run.carrier.Store(j.stream); member.run.left() {
 			j.run.givenUp.Store(true)

@@ -60,15 +60,7 @@ func AppendTold(data []byte, told eval.Micros) []byte {
 
 // AppendRows adds changed rows.
 func AppendRows(data []byte, changes *rows.Layer) []byte {
-	changes.All(func(c rows.Change) bool {
-		if c.Value == nil {
-			data = codec.AppendBytes(append(data, itemDelete), c.Key)
-		} else {
-			data = codec.AppendBytes(codec.AppendBytes(append(data, itemPut), c.Key), c.Value)
-		}
-		return true
-	})
-	return data
+	return new(Staging).AppendRows(data, changes)
 }
 
 // AppendTotals adds what a request did to the shard's counts and its next expiry.
@@ -101,6 +93,7 @@ type Visitor struct {
 	Time   func(cluster.Millis)
 	Told   func(eval.Micros)
 	Row    func(rows.Change)
+	Staged func(StagedRow)
 	Totals func(eval.Effects)
 	Record func(dedup.Record)
 	Swept  func(nextExpiry cluster.Millis)
@@ -120,6 +113,8 @@ func ReadChanges(data []byte, visit Visitor) error {
 			give(visit.Told, eval.Micros(r.Uint()))
 		case itemPut:
 			give(visit.Row, rows.Change{Key: r.Bytes(), Value: r.Bytes()})
+		case itemStaged:
+			give(visit.Staged, StagedRow{r.Bytes(), r.Uint(), r.Uint(), r.Uint()})
 		case itemDelete:
 			give(visit.Row, rows.Change{Key: r.Bytes()})
 		case itemTotals:

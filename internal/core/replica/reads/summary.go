@@ -39,8 +39,9 @@ func (s *Summary) Add(entries []*raftpb.Entry) {
 		s.Written[0] = e.GetIndex()
 		// An entry that does not parse stops the node when it is applied.
 		_ = entry.ReadChanges(e.Data, entry.Visitor{
-			Time: func(now cluster.Millis) { s.Time = max(s.Time, now) },
-			Row:  func(c rows.Change) { s.Written[BucketOf(c.Key)] = e.GetIndex() },
+			Time:   func(now cluster.Millis) { s.Time = max(s.Time, now) },
+			Row:    func(c rows.Change) { s.Written[BucketOf(c.Key)] = e.GetIndex() },
+			Staged: func(row entry.StagedRow) { s.Written[BucketOf(row.Key)] = e.GetIndex() },
 			Step: func(step *wire.Step) {
 				for _, row := range step.Locks {
 					s.Written[BucketOf(row)] = e.GetIndex()

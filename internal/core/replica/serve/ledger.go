@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,6 +74,8 @@ func (l *Ledger) addTotals(e eval.Effects) {
 // apply applies an entry of changes, and reports whether it held a client's write.
 // The rows keep parts of the entry.
 func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, err error) {
+	var unstaged error
+	ended := make([][]byte, 0, 4)
 	err = entry.ReadChanges(e.Data, entry.Visitor{
 		Time: l.advance, Totals: l.addTotals,
 		Row: func(c rows.Change) {
@@ -82,7 +85,19 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 		},
 		Told:  func(told eval.Micros) { l.Told = told },
 		Place: func(row []byte) { l.Place = bytes.Clone(row) },
-		Step:  func(s *wire.Step) { l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true },
+		Step: func(s *wire.Step) {
+			was := l.Txns.Get(s.ID)
+			if l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true; was.Prepared() && !l.Txns.Get(s.ID).Prepared() {
+				ended = append(ended, was.Body)
+			}
+		},
+		Staged: func(row entry.StagedRow) {
+			if c, err := row.In(ended); err != nil {
+				unstaged = err
+			} else {
+				setRow(c)
+			}
+		},
 		Outbox: func(c entry.OutboxChange) {
 			l.Outbox = l.Outbox.apply(c, e.GetTerm(), e.GetIndex())
 		},
@@ -93,7 +108,7 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 			l.Add(r, e.GetIndex())
 		},
 	})
-	return write, err
+	return write, cmp.Or(err, unstaged)
 }
 
 // ForgetReplies moves a quiet shard's time on, if that would free much. Otherwise

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
@@ -87,7 +88,9 @@ func (l *Leader) enqueue(q *request) {
 func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 	ruling := l.rule(q)
 	if !q.step.Kind.Locks() {
-		l.addChanges(call)
+		if l.addChanges(call); call.Format >= cluster.Format6 {
+			l.staging.Note(ruling.Evaluate, call.Tx.Changes())
+		}
 		q.written = call.Tx.Size()
 		l.endStepWith(q, &ruling, nil)
 		return
@@ -139,6 +142,9 @@ func (l *Leader) logStep(s *wire.Step) {
 	was := l.tip.Txns.Get(s.ID)
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)
 	l.noteLocks(s.Locks)
+	if was.Prepared() && !l.tip.Txns.Get(s.ID).Prepared() {
+		l.staging.End()
+	}
 	if s.Kind.Locks() || (was != nil && !l.tip.Txns.Get(s.ID).Is(was.Kind)) {
 		l.restartPatience(s.ID)
 	}

@@ -37,6 +37,7 @@ type writes struct {
 	batch      []byte
 	batchRows  *rows.Layer
 	batchBytes int
+	staging    entry.Staging
 	// hinted is the length of the entry if it has only what gateways have hinted at.
 	hinted int
 	// stamps counts those given out since the last entry.
@@ -297,7 +298,8 @@ func (l *Leader) ProposeBatch() {
 	if l.batchBytes > FullEntryBytes { // so that a large entry is not copied again and again as it grows
 		l.batch = slices.Grow(l.batch, l.batchBytes+l.batchRows.Len()*entry.RowOverhead)
 	}
-	l.batch = entry.AppendRows(l.batch, l.batchRows)
+	l.batch = l.staging.AppendRows(l.batch, l.batchRows)
+	l.staging = entry.Staging{}
 	l.office.Propose(l.batch)
 	if l.batchRows.Len() > 0 {
 		l.proposed = append(l.proposed, &proposal{rows.Overlay{Top: l.batchRows, Base: l.proposedRows()}, l.last})

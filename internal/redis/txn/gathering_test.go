@@ -1,0 +1,43 @@
+package txn
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Four gateways have four clients each, which send wide requests on the same keys and one of their own, and think for a moment between them.
+func TestACrowdedTrainWaitsForTheLastOnesClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, each = 4, 10
+		w := newTimedWorld(t, 64)
+		w.delay()
+		keys := w.keysApart(3 * fewReads)
+		var group sync.WaitGroup
+		var all []*Coordinator
+		for g := range 4 {
+			options := w.options
+			options.Session = uint64(2 + g)
+			other := &world{T: t, Coordinator: New(w.cluster, options)}
+			all = append(all, other.Coordinator)
+			for client := range clients {
+				request := one(append([]string{"del", fmt.Sprint("{", keys[0], "}", client)}, keys...)...)
+				group.Go(func() {
+					for range each {
+						other.value(request)
+						time.Sleep(50 * time.Microsecond)
+					}
+				})
+			}
+		}
+		group.Wait()
+		for _, c := range all {
+			if trains := c.Counts().Committed; trains > each*3/2 {
+				t.Errorf("%d requests of each client took %d trains", each, trains)
+			}
+		}
+		w.atRest()
+	})
+}
