@@ -204,8 +204,8 @@ func (m *Map) unshare(shard ShardID, depth Depth) *branch {
 	return b
 }
 
-// Cover does something for each shard of what was one shard's range, in turn, by the latest map. In place of one for which that
-// returns ErrSplit it takes the parts. So those for which it succeeds tile the range.
+// Cover does something for each shard that owns any of some hashes, in turn, by the latest map. In place of one for which that
+// returns ErrSplit it takes the parts. So those for which it succeeds tile the hashes.
 func Cover(latest func() Map, hashes HashRange, do func(Range) error) error {
 	for from := hashes.First; ; {
 		r := latest().At(from)

@@ -20,13 +20,16 @@ import (
 
 const (
 	halfInBackup = "a backup has half of a transaction"
+	keyNotOnce   = "a backup does not have each key once"
 
-	committedInCopy = "hazard: a backup commits a transaction that its copy has prepared"
-	droppedFromCopy = "hazard: a backup leaves out a transaction that its copy has prepared"
+	copiedWithParent = "hazard: a backup has a child in its parent's copy"
+	copiedApart      = "hazard: a backup copies a child that was born after it began"
+	committedInCopy  = "hazard: a backup commits a transaction that its copy has prepared"
+	droppedFromCopy  = "hazard: a backup leaves out a transaction that its copy has prepared"
 )
 
 // backUpAmidTransfers takes a backup as ops/backup does, while money moves between accounts. Shards hear of its
-// cut one by one or from each other, and gateways and nodes stop meanwhile. The accounts in it must sum to zero.
+// cut one by one or from each other, and meanwhile they split, and gateways and nodes stop. The accounts in it must sum to zero.
 func (s *stage) backUpAmidTransfers() {
 	s.rest()
 	var accounts []string
@@ -34,27 +37,43 @@ func (s *stage) backUpAmidTransfers() {
 		accounts = append(accounts, fmt.Sprint("account:", s.traffic.clock, ":", i))
 	}
 	s.traffic.clock++
+	for _, account := range accounts {
+		s.saveAt(cluster.Point(cluster.Hash([]byte(account))), command.Body([]string{"SETNX", account, "0"}))
+	}
 	stop := s.keepTransferring(accounts)
 	s.pass(s.between(0, 10*s.roundTrip()))
-	cut, least := wire.Cut(s.now), make([]uint64, s.spec.Shards)
-	for _, shard := range s.rand.Perm(len(least)) {
-		least[shard] = s.tellOfCut(cluster.ShardID(shard), wire.Announce, cut)
+	cut, told, ordered := wire.Cut(s.now), s.shards(), false
+	pause := func() {
+		if s.splits.left > 0 && s.chance(0.3) {
+			ordered = s.orderSplit(s.shardOf(pick(s.world, accounts...))) || ordered
+		}
+		s.pass(s.between(0, 3*s.roundTrip()))
+	}
+	for _, i := range s.rand.Perm(len(told)) {
+		s.tellOfCut(told[i], wire.Announce, cut)
 		if s.chance(0.2) {
 			pick(s.world, (*world).restartGateway, (*world).pauseGateway)(s.world, nil)
 		}
-		s.pass(s.between(0, 3*s.roundTrip()))
+		pause()
 	}
 	if s.chance(0.3) {
 		s.restartNow(s.lead)
 	}
-	copies := make([]node.Snapshot, len(least))
-	for shard := range copies {
-		copies[shard] = s.copyBefore(cluster.ShardID(shard), cut, least[shard])
-		s.pass(s.between(0, 3*s.roundTrip()))
-	}
+	copies := map[cluster.ShardID]node.Snapshot{}
+	copied := backup.Tiling(s.spec, func(shard cluster.ShardID) cluster.Depth {
+		copies[shard] = s.copyBefore(shard, cut, s.tellOfCut(shard, wire.Announce, cut))
+		depth := decodeState(copies[shard].State).Config.Depth
+		s.reachedIf(depth < s.splits.depths[shard], copiedWithParent)
+		s.reachedIf(!slices.Contains(told, shard), copiedApart)
+		pause()
+		return depth
+	})
 	stop()
-	if balances, sum := s.balancesIn(copies, accounts); sum != 0 {
+	if balances, sum := s.balancesIn(copied, copies, accounts); sum != 0 {
 		fail(halfInBackup, "its accounts sum to %d: %v", sum, balances)
+	}
+	if ordered {
+		s.pass(8 * time.Second) // so that no split is left for the next story
 	}
 	for _, shard := range s.shards() {
 		s.tellOfCut(shard, wire.Dismiss, cut)
@@ -90,15 +109,20 @@ func (w *world) keepTransferring(accounts []string) (stop func()) {
 }
 
 // tellOfCut sends a shard a backup's step until it is saved, and returns its place in the log.
-func (w *world) tellOfCut(shard cluster.ShardID, kind wire.StepKind, cut wire.Cut) (index uint64) {
+func (w *world) tellOfCut(shard cluster.ShardID, kind wire.StepKind, cut wire.Cut) uint64 {
+	return w.saveAt(cluster.Point(w.spec.Hashes(shard, w.spec.BornAt(shard)).First), (&wire.Step{Kind: kind, Cut: cut}).Append(nil))
+}
+
+// saveAt repeats a write until it is saved, and returns its place in the log.
+func (w *world) saveAt(to cluster.HashRange, body []byte) (index uint64) {
 	for deadline := w.now + time.Minute; index == 0; {
 		if w.now > deadline {
-			fail("a shard never took a backup's cut", "shard %d", shard)
+			fail("a shard never took a backup's cut", "at hash %x", to.First)
 		}
 		g, answered := pick(w, w.gateways...), false
 		g.process.post(func() {
-			g.router.Submit(router.Call{To: w.owners.Start(shard), Write: true, Body: (&wire.Step{Kind: kind, Cut: cut}).Append(nil), Done: func(r router.Result) {
-				if answered = true; wire.DecodeStepReply(r.Body).Outcome == wire.StepDone {
+			g.router.Submit(router.Call{To: to, Write: true, Body: body, Done: func(r router.Result) {
+				if answered = true; r.Err == nil && (wire.DecodeStep(body) == nil || wire.DecodeStepReply(r.Body).Outcome == wire.StepDone) {
 					index = r.Index
 				}
 			}})
@@ -121,27 +145,28 @@ func (w *world) copyBefore(shard cluster.ShardID, cut wire.Cut, least uint64) (s
 	return snapshot
 }
 
-func (w *world) balancesIn(copies []node.Snapshot, accounts []string) (balances map[string]int, sum int) {
-	states := make([]replica.State, len(copies))
+func (w *world) balancesIn(shards []cluster.ShardID, copies map[cluster.ShardID]node.Snapshot, accounts []string) (balances map[string]int, sum int) {
+	states := map[cluster.ShardID]replica.State{}
 	for shard := range copies {
 		states[shard] = decodeState(copies[shard].State)
 	}
-	balances = map[string]int{}
+	balances, found := map[string]int{}, 0
 	exporter := command.Exporter{Emit: func(e *command.Entry) (err error) {
 		if slices.Contains(accounts, string(e.Name)) {
 			balances[string(e.Name)], err = strconv.Atoi(string(e.Values[0]))
-			sum += balances[string(e.Name)]
+			sum, found = sum+balances[string(e.Name)], found+1
 		}
 		return err
 	}}
-	for shard, c := range copies {
-		settled, _, err := backup.Settle(c.Span, &states[shard], c.Rows(), func(t *txns.Txn) bool {
+	for _, shard := range shards {
+		c, span := copies[shard], backup.SpanOf(w.spec, shard, new(states[shard]))
+		settled, _, err := backup.Settle(span, new(states[shard]), c.Rows(), func(t *txns.Txn) bool {
 			decided := t.CommittedIn(func(shard cluster.ShardID) *txns.Txn { return states[shard].Ledger.Txns.Get(t.ID) })
 			w.reached[map[bool]string{true: committedInCopy, false: droppedFromCopy}[decided]]++
 			return decided
 		})
 		if exporter.Rows = settled; err == nil {
-			settled.Scan(c.Span, func(key, value []byte) bool {
+			settled.Scan(span, func(key, value []byte) bool {
 				err = exporter.Add(key, value)
 				return err == nil
 			})
@@ -149,6 +174,9 @@ func (w *world) balancesIn(copies []node.Snapshot, accounts []string) (balances 
 		if err != nil {
 			fail("a backup cannot read its copy", "shard %d: %v", shard, err)
 		}
+	}
+	if found != len(accounts) || len(balances) != found {
+		fail(keyNotOnce, "%d rows for %d accounts: %v", found, len(accounts), balances)
 	}
 	return balances, sum
 }

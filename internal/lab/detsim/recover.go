@@ -17,7 +17,7 @@ const operatorDelay = 6 * time.Second
 const (
 	lossAfterRecovery = "hazard: a recovered shard loses its only voter"
 	repeatedRecovery  = "hazard: a recovered shard loses every replica"
-	unbornRecovered   = "hazard: a recovery finds a child only inside its parent"
+	unbornRecovered   = "state: a recovery finds a child only inside its parent"
 	twinsRefused      = "state: a recovery refuses to go on beside twins"
 )
 

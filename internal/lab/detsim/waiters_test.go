@@ -40,6 +40,8 @@ type depot struct {
 	callers []*caller
 	// deaf means that the gateways get no wake-up. Producers end once quiet, and all others once closed.
 	deaf, quiet, closed bool
+	// struck, if not nil, is called as the faults begin.
+	struck func()
 
 	jobs        []*sent
 	moves       []*move
@@ -80,6 +82,9 @@ func (s *depot) play() {
 	s.startChannels()
 	events := s.startEvents()
 	s.splits.left = 6
+	if s.struck != nil {
+		s.struck()
+	}
 	s.strike()
 	s.heal()
 	s.quiet = true

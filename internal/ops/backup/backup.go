@@ -17,6 +17,8 @@ const trialName = "trial"
 
 // copier is a reader. The copies are of one cut only once it has confirmed them.
 type copier interface {
+	// expected is a guess at the shards.
+	expected() cluster.Map
 	copyShard(context.Context, cluster.ShardID, encoder) (Copied, error)
 	storeShard(context.Context, Storage, filing, *Options) (ShardFile, error)
 	confirm(context.Context, *Options) error
@@ -56,7 +58,7 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 }
 
 // findPlace returns where in a place the backup goes, and in a series the files that each shard may borrow from.
-func (o *Options) findPlace(ctx context.Context, to Storage, spec cluster.Spec, resume bool) (Storage, [][]Base, error) {
+func (o *Options) findPlace(ctx context.Context, to Storage, spec cluster.Spec, resume bool) (Storage, map[cluster.ShardID][]Base, error) {
 	if o.Incremental {
 		return series{to, o}.next(ctx, spec, resume)
 	}
@@ -113,44 +115,47 @@ func (o *Options) startManifest(ctx context.Context, spec cluster.Spec, to Stora
 // fill copies the shards that the manifest lacks, and then writes it. A shard that cannot be
 // copied waits behind the others, so that in an outage those that still serve are saved first.
 func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options) error {
-	p := newProgress(m, to, o)
-	err := o.eachShard(ctx, "copied", len(m.Shards), func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
-		file := &m.Shards[shard]
+	p := newProgress(m, from.expected(), to, o)
+	err := o.eachShard(ctx, "copied", m.shardIDs(), func(ctx context.Context, shard cluster.ShardID, add adder) (Contents, error) {
+		file, try := p.of(shard)
 		if file.saved() && !file.Undecided {
 			if err := o.verifyNear(ctx, to, m.part(shard), shard, false); !errors.Is(err, ErrDamaged) {
 				return file.Contents, err
 			}
-			*file = ShardFile{}
+			p.discard(shard)
 		}
-		if err := p.tries[shard].wait(ctx); err != nil {
+		if err := try.wait(ctx); err != nil {
 			return Contents{}, err
 		}
-		f := filing{Shard: shard, run: func() string { return p.nextRun(shard) }}
-		if m.bases != nil {
-			f.Bases = m.bases[shard]
-		}
-		stored, failure := from.storeShard(ctx, to, f, o)
-		if failure != nil && (isFinal(failure) || ctx.Err() != nil) {
+		file, failure := from.storeShard(ctx, to, filing{Shard: shard, Bases: m.bases[shard], run: func() string { return try.nextRun(m.ID) }}, o)
+		switch {
+		case failure == nil:
+		case errors.Is(failure, errBornLate):
+			return Contents{}, errLeftOut
+		case isFinal(failure) || ctx.Err() != nil:
 			return Contents{}, cmp.Or(ctx.Err(), failure)
-		} else if failure != nil && !stored.Undecided {
+		case !file.Undecided:
 			return Contents{}, p.putOff(shard, failure)
 		}
-		if *file = stored; file.Run == m.ID {
+		if file.Run == m.ID {
 			file.Run = ""
 		}
-		if err := p.record(ctx, shard, *file); err != nil || failure == nil {
+		add(m.Cluster.Children(shard, 0, file.Depth))
+		if err := p.record(ctx, shard, file); err != nil || failure == nil {
 			return file.Contents, err
 		}
 		return Contents{}, p.putOff(shard, failure) // the file serves a partial backup, if no better one follows
 	})
-	if err == nil && p.lastFailure == nil {
-		err = from.confirm(ctx, o)
+	if m.setShards(p.files); err == nil && p.lastFailure == nil {
+		if err = from.confirm(ctx, o); err == nil && m.Missing() != nil {
+			err = errCutLost
+		}
 	}
 	if err == nil {
 		err = m.finish(ctx, to, p.lastFailure, o)
 	}
 	if err == nil {
-		p.list.Done, p.list.Finished = true, time.Time{}
+		p.list.Shards, p.list.Done, p.list.Finished = m.Shards, true, time.Time{}
 		_ = p.list.write(ctx, to, progressName, o) // the backup is whole without it
 	}
 	return err

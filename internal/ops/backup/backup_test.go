@@ -48,6 +48,8 @@ func (f copyFunc) storeShard(ctx context.Context, to Storage, as filing, o *Opti
 	return o.store(ctx, to, as, func(w encoder) (Copied, error) { return f(ctx, as.Shard, w) })
 }
 
+func (copyFunc) expected() cluster.Map { return cluster.Map{} }
+
 func (copyFunc) confirm(context.Context, *Options) error { return nil }
 
 func writeEntries(t *testing.T, to Storage, id string, entries []command.Entry) *Manifest {

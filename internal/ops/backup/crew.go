@@ -145,8 +145,8 @@ func (c *crew) copyOn(ctx context.Context, m *cluster.Machine, at moment, f fili
 // runNear has some voter of a shard do a task, and with patience asks others. It calls next for each try.
 func (c *crew) runNear(ctx context.Context, shard cluster.ShardID, next func() *task, heed listener) (done *outcome, err error) {
 	mayPass := func(err error) bool { return !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrCannotResume) }
-	cell := &c.cells[c.cluster.Map().CellOf(shard)]
 	err = c.options.retry(ctx, mayPass, func() error {
+		cell := c.cellOf(shard)
 		holding, err := c.locate(ctx, cell, shard)
 		if len(holding.Voters) == 0 {
 			cell.doubt()

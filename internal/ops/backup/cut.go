@@ -61,7 +61,7 @@ type Cut struct {
 	mu     sync.Mutex
 	Number wire.Cut `json:"number"`
 	// Untold has the shards that were read without having been told, as when parked, each with its
-	// txns.Cuts.LastStep. What was read holds only if that is still its last step before the cut.
+	// lastStepOf. What was read holds only if that is still its last step before the cut.
 	Untold map[cluster.ShardID]uint64 `json:"untold,omitempty"`
 }
 
@@ -71,6 +71,15 @@ func (c *Cut) MarshalJSON() ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return json.Marshal((*plain)(c))
+}
+
+// lastStepOf is txns.Cuts.LastStep. It counts a split too, after which the child may take steps of its own.
+func lastStepOf(state *replica.State) uint64 {
+	last := state.Ledger.Txns.Cuts().LastStep
+	for _, split := range state.Splits {
+		last = max(last, split.Index)
+	}
+	return last
 }
 
 func (c *Cut) noteUntold(shard cluster.ShardID, lastStep uint64) {
@@ -86,24 +95,24 @@ func (c *Cut) noteUntold(shard cluster.ShardID, lastStep uint64) {
 }
 
 // step sends a shard a step that belongs to no transaction, and returns a log position that the reply reflects.
-func (r *reader) step(ctx context.Context, shard cluster.ShardID, write bool, s wire.Step) (wire.StepReply, uint64, error) {
+func (r *reader) step(ctx context.Context, shard cluster.HashRange, write bool, s wire.Step) (wire.StepReply, uint64, error) {
 	// With the whole cluster gone, each shard in turn would wait out a hold to learn that.
 	if r.cutOff != nil {
 		if err := r.cutOff(); err != nil {
 			return wire.StepReply{}, 0, err
 		}
 	}
-	result := call(ctx, r.cluster, r.cluster.Map().Range(shard).HashRange, write, s.Append(nil))
+	result := call(ctx, r.cluster, shard, write, s.Append(nil))
 	return wire.DecodeStepReply(result.Body), result.Index, result.Err
 }
 
 // askCut reads the highest cut that a shard has heard of. The outcome is StepDone if it can be told of one,
 // StepDeclined if it is parked, and StepUnsupported if the cluster has no transactions.
-func (r *reader) askCut(ctx context.Context, shard cluster.ShardID) (wire.StepReply, uint64, error) {
+func (r *reader) askCut(ctx context.Context, shard cluster.HashRange) (wire.StepReply, uint64, error) {
 	return r.step(ctx, shard, false, wire.Step{Kind: wire.Announce})
 }
 
-func together(shards []cluster.ShardID, do func(cluster.ShardID)) {
+func together[T any](shards []T, do func(T)) {
 	var group errgroup.Group
 	group.SetLimit(stepsAtOnce)
 	for _, shard := range shards {
@@ -112,12 +121,16 @@ func together(shards []cluster.ShardID, do func(cluster.ShardID)) {
 	_ = group.Wait()
 }
 
-func (r *reader) allShards() []cluster.ShardID {
-	shards := make([]cluster.ShardID, r.cluster.Map().Len())
-	for i := range shards {
-		shards[i] = cluster.ShardID(i)
-	}
-	return shards
+// everywhere does something for every shard, and passes over those for which it fails.
+func (r *reader) everywhere(do func(cluster.Range) error) {
+	together(r.cluster.Map().Ranges(), func(whole cluster.Range) {
+		_ = cluster.Cover(r.cluster.Map, whole.HashRange, func(shard cluster.Range) error {
+			if err := do(shard); errors.Is(err, cluster.ErrSplit) {
+				return err
+			}
+			return nil
+		})
+	})
 }
 
 // begin tells the shards of a cut. Unless that has a number, it draws one that no shard has heard of, so that none
@@ -125,13 +138,14 @@ func (r *reader) allShards() []cluster.ShardID {
 func (r *reader) begin(ctx context.Context, cut *Cut) {
 	r.cut, r.began = cut, time.Now().UTC()
 	highest, writable := wire.Cut(r.began.UnixMicro()), []cluster.ShardID{}
-	together(r.allShards(), func(shard cluster.ShardID) {
-		reply, _, err := r.askCut(ctx, shard)
+	r.everywhere(func(shard cluster.Range) error {
+		reply, _, err := r.askCut(ctx, shard.HashRange)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if highest = max(highest, reply.Cut); err == nil && reply.Outcome == wire.StepDone {
-			writable = append(writable, shard)
+			writable = append(writable, shard.Shard)
 		}
+		return err
 	})
 	if cut.Number == 0 {
 		cut.Number = highest + 1
@@ -141,7 +155,7 @@ func (r *reader) begin(ctx context.Context, cut *Cut) {
 
 // tell reports whether a shard has saved the cut.
 func (r *reader) tell(ctx context.Context, shard cluster.ShardID) bool {
-	reply, _, err := r.step(ctx, shard, true, wire.Step{Kind: wire.Announce, Cut: r.cut.Number})
+	reply, _, err := r.step(ctx, r.start(shard), true, wire.Step{Kind: wire.Announce, Cut: r.cut.Number})
 	return err == nil && reply.Outcome == wire.StepDone
 }
 
@@ -154,7 +168,7 @@ type position struct {
 }
 
 func (r *reader) position(ctx context.Context, shard cluster.ShardID) (position, error) {
-	reply, least, err := r.askCut(ctx, shard)
+	reply, least, err := r.askCut(ctx, r.start(shard))
 	if err != nil {
 		return position{}, err
 	}
@@ -163,7 +177,7 @@ func (r *reader) position(ctx context.Context, shard cluster.ShardID) (position,
 		return p, nil
 	}
 	// Steps from before it was told are in the backup, so a replica must have those too.
-	_, p.least, err = r.askCut(ctx, shard)
+	_, p.least, err = r.askCut(ctx, r.start(shard))
 	p.told = true
 	return p, err
 }
@@ -190,7 +204,7 @@ func (r *reader) confirm(ctx context.Context, o *Options) error {
 		group.Go(func() error {
 			err := o.retry(ctx, func(err error) bool { return !isFinal(err) }, func() error {
 				var state replica.State
-				reply, _, err := r.askCut(ctx, shard)
+				reply, _, err := r.askCut(ctx, r.start(shard))
 				if err == nil && reply.Outcome != wire.StepUnsupported {
 					state, err = r.stateBefore(ctx, shard)
 				}
@@ -211,7 +225,7 @@ func (r *reader) confirm(ctx context.Context, o *Options) error {
 // confirmState checks one such shard's state against its last step when it was read. Only hearing of the cut would have
 // frozen its tries. So a train that the backup has for its tries alone could still be recalled, until the shards have settled it.
 func (r *reader) confirmState(ctx context.Context, state *replica.State, lastStep uint64) error {
-	if state.Ledger.Txns.Cuts().LastStep != lastStep {
+	if lastStepOf(state) != lastStep {
 		return errCutLost
 	}
 	for _, txn := range state.Ledger.Txns.All() {
@@ -230,9 +244,11 @@ func (r *reader) confirmState(ctx context.Context, state *replica.State, lastSte
 
 // dismiss lets the replicas drop what they have kept. One that does not hear of it does so within a day.
 func (r *reader) dismiss(ctx context.Context) {
-	together(r.allShards(), func(shard cluster.ShardID) {
-		if reply, _, err := r.askCut(ctx, shard); err == nil && reply.Outcome == wire.StepDone && reply.Cut >= r.cut.Number {
-			_, _, _ = r.step(ctx, shard, true, wire.Step{Kind: wire.Dismiss, Cut: r.cut.Number})
+	r.everywhere(func(shard cluster.Range) error {
+		reply, _, err := r.askCut(ctx, shard.HashRange)
+		if err == nil && reply.Outcome == wire.StepDone && reply.Cut >= r.cut.Number {
+			_, _, err = r.step(ctx, shard.HashRange, true, wire.Step{Kind: wire.Dismiss, Cut: r.cut.Number})
 		}
+		return err
 	})
 }

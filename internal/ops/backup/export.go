@@ -3,8 +3,11 @@ package backup
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -24,9 +27,10 @@ func Export(ctx context.Context, from Source, to NewFile, d rdb.Dialect, o Optio
 
 func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to NewFile, d rdb.Dialect) (total Contents, err error) {
 	err = to.write(ctx, o, func(draft *os.File) error {
-		var mu sync.Mutex // over file, age and total
+		var mu sync.Mutex // over file, age, depths and total
 		file, age := rdb.NewWriter(draft, d), rdb.String.Age()
-		err := o.eachShard(ctx, "exported", int(spec.Shards), func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+		depths := map[cluster.ShardID]cluster.Depth{}
+		err := o.eachShard(ctx, "exported", Tiling(spec, depthIn(from.expected())), func(ctx context.Context, shard cluster.ShardID, add adder) (Contents, error) {
 			s, err := newSpool()
 			if err != nil {
 				return Contents{}, err
@@ -38,20 +42,25 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 				c, err = from.copyShard(ctx, shard, w)
 				return err
 			})
-			if err != nil {
+			if errors.Is(err, errBornLate) {
+				return Contents{}, errLeftOut
+			} else if err != nil {
 				return Contents{}, err
 			}
+			add(spec.Children(shard, 0, c.Depth))
 			if err := w.rewind(); err != nil {
 				return Contents{}, local(err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			c.Scripts, c.Tokens, age = 0, 0, max(age, w.age)
+			c.Scripts, c.Tokens, age, depths[shard] = 0, 0, max(age, w.age), c.Depth
 			total.add(c.Contents)
 			_, err = io.Copy(file, s)
 			return c.Contents, err
 		})
-		if err == nil {
+		if err == nil && !slices.Equal(slices.Sorted(maps.Keys(depths)), Tiling(spec, func(shard cluster.ShardID) cluster.Depth { return depths[shard] })) {
+			err = errCutLost
+		} else if err == nil {
 			err = from.confirm(ctx, o)
 		}
 		if err != nil {

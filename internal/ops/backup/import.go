@@ -15,6 +15,7 @@ const roundWeight = 32 << 20
 
 // round is a stretch of a file, whose keys come in no useful order.
 type round struct {
+	owners cluster.Map
 	shards map[cluster.ShardID][]item
 	weight int
 	// end is where the round ends in the files, and read what this run has read up to there.
@@ -67,9 +68,9 @@ func (f *RDBFiles) eachRound(ctx context.Context, r *restore, weight int, use fu
 
 // readRounds cuts the keys into rounds.
 func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, rounds chan<- *round) error {
-	owners, next := r.to.Map(), &round{shards: map[cluster.ShardID][]item{}}
+	next := &round{owners: r.to.Map(), shards: map[cluster.ShardID][]item{}}
 	send := func(end int64) error {
-		following := &round{shards: map[cluster.ShardID][]item{}, read: next.read}
+		following := &round{owners: r.to.Map(), shards: map[cluster.ShardID][]item{}, read: next.read}
 		next.end = end
 		select {
 		case rounds <- next:
@@ -84,8 +85,8 @@ func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, round
 		if !fits(key) || f.oversized[at] {
 			return nil
 		}
-		shard := owners.ShardOf(cluster.Hash(key.Name))
 		return eachEntry(reader, key, func(e command.Entry) error {
+			shard := next.owners.ShardOf(e.Hash())
 			next.shards[shard], next.weight = append(next.shards[shard], item{Entry: e, position: uint64(at)}), next.weight+e.Weight()
 			if next.read.add(contentsOf(&e)); next.weight < weight {
 				return nil
@@ -126,7 +127,7 @@ func (r *restore) sendRound(ctx context.Context, next *round, send sender) error
 	group.SetLimit(max(r.Parallel, 1))
 	for _, entries := range next.shards {
 		group.Go(func() error {
-			b := batch{owners: r.to.Map(), send: send}
+			b := batch{owners: next.owners, send: send}
 			for i := range entries {
 				if err := b.add(ctx, entries[i]); err != nil {
 					return err

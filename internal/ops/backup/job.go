@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -87,15 +88,18 @@ type Cluster interface {
 }
 
 // worker does one shard after another, and says what each holds.
-type worker func(ctx context.Context, shard cluster.ShardID) (Contents, error)
+type worker func(ctx context.Context, shard cluster.ShardID, add adder) (Contents, error)
+
+// adder makes shards part of a pass, unless they are already.
+type adder func(iter.Seq[cluster.ShardID])
 
 // A worker returns errLater to get a shard again after the others, and errLeftOut to do without it.
 var errLater, errLeftOut = errors.New("later"), errors.New("left out")
 
 // eachShard makes one pass over the shards, and stops at the first other failure.
-func (o *Options) eachShard(ctx context.Context, pass string, shards int, work worker) error {
+func (o *Options) eachShard(ctx context.Context, pass string, shards []cluster.ShardID, work worker) error {
 	var mu sync.Mutex
-	progress := Progress{Pass: pass, AllShards: shards}
+	progress := Progress{Pass: pass}
 	report := func(done int, contents Contents) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -103,26 +107,39 @@ func (o *Options) eachShard(ctx context.Context, pass string, shards int, work w
 		progress.add(contents)
 		o.report(progress)
 	}
-	report(0, Contents{})
-	queue := make(chan cluster.ShardID, shards)
-	for shard := range shards {
-		queue <- cluster.ShardID(shard)
+	var queue []cluster.ShardID
+	added := make(map[cluster.ShardID]bool, len(shards))
+	add := func(more iter.Seq[cluster.ShardID]) {
+		mu.Lock()
+		defer mu.Unlock()
+		for shard := range more {
+			if !added[shard] {
+				queue, added[shard], progress.AllShards = append(queue, shard), true, progress.AllShards+1
+			}
+		}
 	}
+	// A worker that adds a shard, or puts one back, is still there to take it.
+	next := func() (shard cluster.ShardID, ok bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if ok = len(queue) > 0; ok {
+			shard, queue = queue[0], queue[1:]
+		}
+		return shard, ok
+	}
+	add(slices.Values(shards))
+	report(0, Contents{})
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(max(o.Parallel, 1), shards) {
+	for range min(max(o.Parallel, 1), len(shards)) {
 		group.Go(func() error {
-			for ctx.Err() == nil {
-				var shard cluster.ShardID
-				select {
-				case shard = <-queue:
-				default:
-					return nil // a worker that puts a shard back is still there to take it
-				}
-				switch contents, err := work(ctx, shard); {
+			for shard, ok := next(); ok && ctx.Err() == nil; shard, ok = next() {
+				switch contents, err := work(ctx, shard, add); {
 				case err == nil:
 					report(1, contents)
 				case errors.Is(err, errLater):
-					queue <- shard
+					mu.Lock()
+					queue = append(queue, shard)
+					mu.Unlock()
 				case !errors.Is(err, errLeftOut):
 					return err
 				}
@@ -191,9 +208,9 @@ func (b *backoff) wait(ctx context.Context) error {
 	return nil
 }
 
-// unanswered reports whether a request failed on its way, as opposed to being refused by a command.
+// unanswered reports whether a request failed on its way, as opposed to being refused by a command or for a split.
 func unanswered(err error) bool {
-	return errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrUnknown)
+	return (errors.Is(err, router.ErrNotApplied) && !errors.Is(err, cluster.ErrSplit)) || errors.Is(err, router.ErrUnknown)
 }
 
 // paceFunc waits until some bytes may move.

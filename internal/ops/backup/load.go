@@ -58,14 +58,8 @@ func (r *restore) hasty() bool { return r.existing == Refuse }
 
 // delegate is load on a node that holds the first of the part's hashes.
 func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRange, compare bool) error {
-	owners := r.to.Map()
-	for hash, more := hashes.First, true; more; {
-		shard := owners.ShardOf(hash)
-		if err := r.seal(ctx, shard); err != nil {
-			return err
-		}
-		last := owners.Range(shard).Last
-		hash, more = last+1, last < hashes.Last
+	if err := cluster.Cover(r.to.Map, hashes, func(shard cluster.Range) error { return r.seal(ctx, shard.HashRange) }); err != nil {
+		return err
 	}
 	if !compare {
 		if err := r.renew(ctx); err != nil {
@@ -76,7 +70,7 @@ func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRang
 		}
 	}
 	tries := 0
-	done, err := r.crew.runNear(ctx, owners.ShardOf(hashes.First), func() *task {
+	done, err := r.crew.runNear(ctx, r.to.Map().ShardOf(hashes.First), func() *task {
 		tries++
 		return &task{Hasty: r.hasty(), Part: p, Load: &loadOrder{r.existing, command.Words(r.Match...), r.note.marks, compare, r.resumed, tries > 1}}
 	}, listener{refused: r.noteRefusal})
@@ -101,8 +95,5 @@ func (l *loadOrder) carryOut(ctx context.Context, from Storage, p *part, to Clus
 		r.batchWeight = gentleWeight
 	}
 	err := r.load(ctx, from, p, l.Compare)
-	if !l.Resumed { // what it skipped, the same job has written
-		r.tally.Add(command.Tally{Written: r.skipped, Kept: -r.skipped})
-	}
 	return outcome{Tally: r.tally}, err
 }

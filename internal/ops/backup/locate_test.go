@@ -16,8 +16,8 @@ func TestEveryShardIsToldWhyItsCellHasNoMap(t *testing.T) {
 	must(t, err)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, first := r.locate(ended, &r.cells[0], 0)
-	if _, second := r.locate(ended, &r.cells[0], 1); first == nil || second == nil {
+	_, first := r.locate(ended, r.cellOf(0), 0)
+	if _, second := r.locate(ended, r.cellOf(1), 1); first == nil || second == nil {
 		t.Errorf("the first was told %v, and the second %v", first, second)
 	}
 }

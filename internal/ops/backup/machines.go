@@ -32,9 +32,9 @@ type machines struct {
 	zone    cluster.ZoneID
 	admin   *admin.Client
 	network *transport.Transport
-	cells   []cellMap
 
 	mu     sync.Mutex
+	cells  map[cluster.CellID]*cellMap
 	failed map[cluster.NodeID]time.Time
 	// queued counts each machine's tasks, and running has a token for those that it has been given.
 	queued  map[cluster.NodeID]int
@@ -58,11 +58,8 @@ func (c *cellMap) doubt() {
 
 func newMachines(of Source) (s *machines, err error) {
 	s = &machines{
-		cluster: of.Cluster, zone: of.Zone, cells: make([]cellMap, of.Cluster.Spec().Cells),
+		cluster: of.Cluster, zone: of.Zone, cells: map[cluster.CellID]*cellMap{},
 		failed: map[cluster.NodeID]time.Time{}, queued: map[cluster.NodeID]int{}, running: map[cluster.NodeID]chan struct{}{},
-	}
-	for i := range s.cells {
-		s.cells[i].id = cluster.CellID(i)
 	}
 	if s.admin, err = admin.Connect(of.Seeds, of.SecretFile); err != nil {
 		return nil, err
@@ -72,6 +69,17 @@ func newMachines(of Source) (s *machines, err error) {
 }
 
 func (s *machines) close() { s.network.Close() }
+
+// cellOf goes by the cell in which a shard's leader was last seen.
+func (s *machines) cellOf(shard cluster.ShardID) *cellMap {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := s.cluster.Map().CellOf(shard)
+	if s.cells[id] == nil {
+		s.cells[id] = &cellMap{id: id}
+	}
+	return s.cells[id]
+}
 
 // holdings falls back on the last map, with an error, while a cell has no planner. The map must not be changed.
 func (s *machines) holdings(ctx context.Context, cell *cellMap) (map[cluster.ShardID]admin.Holding, error) {
@@ -95,9 +103,15 @@ func (s *machines) locate(ctx context.Context, cell *cellMap, shard cluster.Shar
 // sample returns some shard's voters, and about how many machines hold shards, from the first cell that answers.
 func (s *machines) sample(ctx context.Context) (voters []*cluster.Machine, count int, err error) {
 	seen := map[cluster.NodeID]bool{}
-	for i := 0; i < len(s.cells) && len(voters) == 0; i++ {
+	var cells []*cellMap
+	for r := range s.cluster.Map().Over(cluster.AllHashes) {
+		if cell := s.cellOf(r.Shard); !slices.Contains(cells, cell) {
+			cells = append(cells, cell)
+		}
+	}
+	for i := 0; i < len(cells) && len(voters) == 0; i++ {
 		var holdings map[cluster.ShardID]admin.Holding
-		holdings, err = s.holdings(ctx, &s.cells[i])
+		holdings, err = s.holdings(ctx, cells[i])
 		for _, holding := range holdings {
 			if len(holding.Voters) > len(voters) {
 				voters = holding.Voters
@@ -107,7 +121,7 @@ func (s *machines) sample(ctx context.Context) (voters []*cluster.Machine, count
 			}
 		}
 	}
-	return voters, len(seen) * len(s.cells), err
+	return voters, len(seen) * len(cells), err
 }
 
 func (s *machines) shun(m *cluster.Machine) {

@@ -16,13 +16,14 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// Format is the version of everything in a backup. One that has no request tokens, streams or bases is written as formatWithoutTokens,
+// Format is the version of everything in a backup. One that has no request tokens, streams, bases or splits is written as formatWithoutTokens,
 // which earlier releases read. Format 1 has only strings and hashes of database 0, each in one record.
 const Format, formatWithoutTokens = 3, 2
 
@@ -50,7 +51,7 @@ type Manifest struct {
 	// The backup holds every write acknowledged before Started.
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
-	// Shards are in order.
+	// Shards are in the order of their ids, so the roots come first. They tile the hashes.
 	Shards []ShardFile `json:"shards"`
 	// Cut is nil once the backup is whole.
 	Cut *Cut `json:"cut,omitempty"`
@@ -60,11 +61,13 @@ type Manifest struct {
 	// Place is where Write has put it.
 	Place string `json:"-"`
 	// bases has, while it is being written, the files that each shard may borrow from. It may be nil.
-	bases [][]Base
+	bases map[cluster.ShardID][]Base
 }
 
 // ShardFile describes one shard's file.
 type ShardFile struct {
+	// Child is the shard's id, unless it is a root.
+	Child cluster.ShardID `json:"child,omitempty"`
 	Copied
 	Stored
 	// Bases have the records that it leaves out.
@@ -104,7 +107,7 @@ func (f *ShardFile) saved() bool { return f.SHA256 != "" }
 func (m *Manifest) Missing() (shards []cluster.ShardID) {
 	for i := range m.Shards {
 		if !m.Shards[i].saved() {
-			shards = append(shards, cluster.ShardID(i))
+			shards = append(shards, m.shardAt(i))
 		}
 	}
 	return shards
@@ -117,7 +120,7 @@ func (m *Manifest) CheckWhole() error {
 	switch undecided := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.Undecided }); {
 	case len(missing) > 0:
 	case undecided >= 0:
-		return fmt.Errorf("%w: shard %d may lack its part of a transaction", ErrPartial, undecided)
+		return fmt.Errorf("%w: shard %d may lack its part of a transaction", ErrPartial, m.shardAt(undecided))
 	case m.Cut != nil:
 		return fmt.Errorf("%w: it has every shard but no manifest, so it may have parts of transactions", ErrPartial)
 	default:
@@ -156,7 +159,7 @@ func (m *Manifest) Total() (total Contents, size int64) {
 }
 
 func (m *Manifest) part(shard cluster.ShardID) *part {
-	p := &part{shard, m.Shards[shard]}
+	p := &part{shard, m.Shards[sort.Search(len(m.Shards), func(i int) bool { return m.shardAt(i) >= shard })]}
 	p.Run = cmp.Or(p.Run, m.ID)
 	return p
 }
@@ -189,7 +192,7 @@ func (m *Manifest) writeBy(ctx context.Context, put func(context.Context, string
 		return err
 	}
 	format := Format
-	if total, _ := m.Total(); total.Tokens+total.Streams == 0 && !slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.Bases != nil }) {
+	if total, _ := m.Total(); total.Tokens+total.Streams == 0 && !slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.Bases != nil || f.Depth > 0 }) {
 		format = formatWithoutTokens
 	}
 	text, err := json.MarshalIndent(envelope{format, checksum(body), body}, "", " ")
@@ -251,7 +254,7 @@ func parseManifest(name string, text []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
 	}
 	var m Manifest
-	if json.Unmarshal(e.Backup, &m) != nil || !fs.ValidPath(m.ID) || m.Cluster.Validate() != nil || len(m.Shards) != int(m.Cluster.Shards) ||
+	if json.Unmarshal(e.Backup, &m) != nil || !fs.ValidPath(m.ID) || m.Cluster.Validate() != nil || !m.tiles() ||
 		slices.ContainsFunc(m.Shards, func(f ShardFile) bool { return f.strays() }) {
 		return nil, fmt.Errorf("%w: %s does not describe a whole cluster", ErrDamaged, name)
 	}

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // Pruning is a plan to delete the older backups of a series.
@@ -70,7 +68,7 @@ func (p *Pruning) keep(ctx context.Context, number int, describe func(*Manifest)
 	p.Kept = append(p.Kept, Kept{folderName(number), describe(m)})
 	for shard := range m.Shards {
 		for _, base := range m.Shards[shard].Bases {
-			name := path.Join(folderName(number), fileName(base.Run, cluster.ShardID(shard)))
+			name := path.Join(folderName(number), fileName(base.Run, m.shardAt(shard)))
 			p.needed[name], p.needed[path.Dir(name)] = true, true // which may be a symbolic link
 		}
 	}

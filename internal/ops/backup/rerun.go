@@ -199,15 +199,15 @@ func (r *restore) writeNote(ctx context.Context, text string) error {
 }
 
 // seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
-func (r *restore) seal(ctx context.Context, shard cluster.ShardID) error {
+func (r *restore) seal(ctx context.Context, shard cluster.HashRange) error {
 	return r.do(ctx, func(k command.Keyspace) error {
-		era, err := k.Seal(r.to.Map().Range(shard).HashRange)
+		era, err := k.Seal(shard)
 		if err != nil {
 			return err
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.seals[shard] = cmp.Or(r.seals[shard], era); r.seals[shard] != era {
+		if r.seals[shard.First] = cmp.Or(r.seals[shard.First], era); r.seals[shard.First] != era {
 			return command.ErrFlushed
 		}
 		return nil
@@ -223,67 +223,24 @@ func (r *restore) checkSeals(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(r.Parallel, 1))
 	for _, shard := range shards {
-		group.Go(func() error { return r.seal(ctx, shard) })
+		group.Go(func() error { return r.seal(ctx, cluster.Point(shard)) })
 	}
 	return group.Wait()
 }
 
-type streamKey struct {
-	shard cluster.ShardID
-	part  uint64
-}
-
-// stream is the keys of one part of the source for one shard. One goroutine has it at a time.
-type stream struct {
-	command.Stream
-	shard cluster.ShardID
-	// earlier is how far interrupted runs had got, and missing counts the keys up to there that the shard lacks.
-	earlier command.Mark
-	missing int64
-	refused uint64
-	// sought means that fateOf has looked up the key of the last entry that it was given.
-	sought bool
-}
-
-// split returns the stream of some items, and parts those that an earlier run has sent from the rest.
-func (r *restore) split(ctx context.Context, shard cluster.ShardID, items []item) (s *stream, sent, rest []item, err error) {
-	key := streamKey{shard, items[0].part}
-	r.mu.Lock()
-	s, known := r.streams[key]
-	if !known {
-		s = &stream{Stream: command.Stream{Job: r.note.marks, Part: key.part}, shard: shard}
-		r.streams[key] = s
-	}
-	r.mu.Unlock()
-	if !known && !r.delegated {
-		err = r.seal(ctx, shard)
-	}
-	if !known && (r.resumed || r.again) && err == nil {
-		err = r.do(ctx, func(k command.Keyspace) (err error) {
-			s.earlier, err = k.MarkOf(r.to.Map().Range(shard).HashRange, s.Stream)
-			return err
-		})
-		if !r.resumed { // which would offer those keys again
-			s.refused = s.earlier.Refused
-		}
-	}
-	at := slices.IndexFunc(items, func(it item) bool { return it.position > s.earlier.Position })
-	if at < 0 {
-		at = len(items)
-	}
-	return s, items[:at], items[at:], err
-}
-
 // expect is a sender that writes nothing. It fails with ErrCannotResume unless the keys that were sent earlier are as they were left.
-func (r *restore) expect(ctx context.Context, shard cluster.ShardID, items []item) error {
-	s, sent, _, err := r.split(ctx, shard, items)
-	var fate command.Fate
-	if err == nil {
-		fate, err = r.fateOf(ctx, s, sent)
-	}
+func (r *restore) expect(ctx context.Context, items []item) error {
+	return r.byShard(ctx, items, func(ctx context.Context, s *stream, items []item) ([]item, error) {
+		return items, r.expectIn(ctx, s, items)
+	})
+}
+
+func (r *restore) expectIn(ctx context.Context, s *stream, items []item) error {
+	sent, _ := s.part(items)
+	fate, err := r.fateOf(ctx, s, sent)
 	switch s.missing += fate.Missing; {
 	case err != nil:
-		return fmt.Errorf("see what an earlier run has written to shard %d: %w", shard, err)
+		return fmt.Errorf("see what an earlier run has written to shard %d: %w", s.shard.Shard, err)
 	case s.missing > int64(s.earlier.Refused):
 		return errKeyGone
 	case fate.Changed > 0 && r.existing == Overwrite:
@@ -306,7 +263,9 @@ func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate com
 		}
 	}
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		fate, err = k.FateOf(r.to.Map().Range(s.shard).HashRange, s.Stream, lasting)
+		if fate, err = k.FateOf(s.shard.HashRange, s.Stream, lasting); err == nil && fate.Changed > 0 && r.existing == Overwrite && s.shard.Depth > 0 {
+			fate.Changed, err = r.changedSinceAnyStream(k, s, lasting)
+		}
 		return err
 	})
 	return fate, err

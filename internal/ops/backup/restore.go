@@ -66,13 +66,12 @@ func (o *Options) verifyNear(ctx context.Context, from Storage, p *part, shard c
 
 // eachPart makes a pass over the shards that have a file.
 func (m *Manifest) eachPart(ctx context.Context, pass string, o *Options, do func(context.Context, *part, cluster.HashRange) error) error {
-	owners := m.Cluster.Map()
-	return o.eachShard(ctx, pass, len(m.Shards), func(ctx context.Context, shard cluster.ShardID) (Contents, error) {
+	return o.eachShard(ctx, pass, m.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
 		p := m.part(shard)
 		if !p.saved() {
 			return Contents{}, errLeftOut
 		}
-		return p.Contents, do(ctx, p, owners.Range(shard).HashRange)
+		return p.Contents, do(ctx, p, m.Cluster.Hashes(shard, p.Depth))
 	})
 }
 
@@ -143,7 +142,8 @@ type restore struct {
 	// skipped counts the keys that an earlier run had sent. The tally has them as kept.
 	skipped int64
 	streams map[streamKey]*stream
-	seals   map[cluster.ShardID]command.Era
+	// seals are by their shards' first hashes.
+	seals map[uint64]command.Era
 	// refusals counts the keys and scripts that were refused. The later entries of abandoned keys are not sent.
 	refusals  int
 	abandoned map[keyName]bool
@@ -157,7 +157,7 @@ type keyName struct {
 func newRestore(to Cluster, existing Existing, o Options) *restore {
 	return &restore{
 		Options: o, to: to, existing: existing, pace: o.pacer().wait, renewals: rate.Sometimes{Interval: renewEvery},
-		streams: map[streamKey]*stream{}, seals: map[cluster.ShardID]command.Era{}, abandoned: map[keyName]bool{},
+		streams: map[streamKey]*stream{}, seals: map[uint64]command.Era{}, abandoned: map[keyName]bool{},
 	}
 }
 
@@ -242,31 +242,41 @@ func (r *restore) noteRefusal(why error) {
 	}
 }
 
-// write is a sender. It leaves out what an earlier run has sent, unless some of that was refused.
-func (r *restore) write(ctx context.Context, shard cluster.ShardID, items []item) error {
-	s, sent, rest, err := r.split(ctx, shard, items)
-	if err == nil && !r.delegated {
-		err = r.renew(ctx)
+// write is a sender.
+func (r *restore) write(ctx context.Context, items []item) error {
+	return r.byShard(ctx, items, r.writeTo)
+}
+
+// writeTo leaves out what has been sent before, unless an earlier run had some of that refused.
+func (r *restore) writeTo(ctx context.Context, s *stream, items []item) (left []item, err error) {
+	if !r.delegated {
+		if err := r.renew(ctx); err != nil {
+			return items, err
+		}
 	}
-	if err == nil && r.resumed && s.earlier.Refused > 0 {
-		sent, err = nil, r.send(ctx, s, sent)
-	}
-	if err != nil {
-		return err
+	sent, rest := s.part(items)
+	if r.resumed && s.earlier.Refused > 0 {
+		if sent, err = r.send(ctx, s, sent); err != nil {
+			return slices.Concat(sent, rest), err
+		}
 	}
 	r.mu.Lock()
 	for i := range sent {
-		if !sent[i].More && sent[i].IsKey() {
+		switch {
+		case sent[i].More || !sent[i].IsKey():
+		case r.resumed:
 			r.skipped++
 			r.tally.Kept++
+		default: // by another node, or just before a split
+			r.tally.Written++
 		}
 	}
 	r.mu.Unlock()
 	return r.send(ctx, s, rest)
 }
 
-// send writes items of a stream. A refusal undoes its whole request, so they then go one by one.
-func (r *restore) send(ctx context.Context, s *stream, items []item) error {
+// send writes items of a stream, and after a failure returns those that are left. A refusal undoes its whole request, so they then go one by one.
+func (r *restore) send(ctx context.Context, s *stream, items []item) ([]item, error) {
 	r.mu.Lock()
 	items = slices.DeleteFunc(items, func(e item) bool { return e.Offset > 0 && r.abandoned[keyName{e.DB, string(e.Name)}] })
 	r.mu.Unlock()
@@ -278,27 +288,27 @@ func (r *restore) send(ctx context.Context, s *stream, items []item) error {
 	}
 	var t command.Tally
 	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		t, err = k.Restore(r.to.Map().Range(s.shard).HashRange, entriesOf(items), load)
+		t, err = k.Restore(s.shard.HashRange, entriesOf(items), load)
 		return err
 	})
 	switch _, refused := errors.AsType[resp.Error](err); {
 	case refused && len(items) == 1:
 		s.refused++
-		return r.refuse(&items[0].Entry, err)
+		return nil, r.refuse(&items[0].Entry, err)
 	case refused:
-		for one := range slices.Chunk(items, 1) {
-			if err := r.send(ctx, s, one); err != nil {
-				return err
+		for i := range items {
+			if _, err := r.send(ctx, s, items[i:i+1]); err != nil {
+				return items[i:], err
 			}
 		}
-		return nil
+		return nil, nil
 	case err != nil:
-		return fmt.Errorf("write to shard %d: %w", s.shard, err)
+		return items, fmt.Errorf("write to shard %d: %w", s.shard.Shard, err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.tally.Add(t)
-	return nil
+	return nil, nil
 }
 
 func (r *restore) loadScript(ctx context.Context, e *command.Entry) error {
@@ -326,8 +336,8 @@ func entriesOf(items []item) []command.Entry {
 	return entries
 }
 
-// sender takes the next items of one part for one shard, which weigh at most command.RestoreWeight if there are several.
-type sender func(ctx context.Context, shard cluster.ShardID, items []item) error
+// sender takes the next items of one part for what was one shard, which weigh at most command.RestoreWeight if there are several.
+type sender func(ctx context.Context, items []item) error
 
 // batch gathers keys for one shard. A file is in hash order, so it meets the
 // shards of any cluster one after another.
@@ -357,5 +367,5 @@ func (b *batch) flush(ctx context.Context) error {
 	if b.keys, b.weight = nil, 0; len(keys) == 0 {
 		return nil
 	}
-	return b.send(ctx, b.shard, keys)
+	return b.send(ctx, keys)
 }

@@ -109,7 +109,7 @@ func TestAnOutageLeavesAPartialBackup(t *testing.T) {
 // The reader has no cluster, so to ask one would panic.
 func TestNoShardIsAskedForWhileNoNodeAnswers(t *testing.T) {
 	gone := errors.New("no node answers")
-	r := &reader{cutOff: func() error { return gone }}
+	r := &reader{machines: &machines{cluster: commandtest.NewCluster(1)}, cutOff: func() error { return gone }}
 	if _, err := r.copyShard(t.Context(), 0, nil); !errors.Is(err, gone) {
 		t.Error(err)
 	}

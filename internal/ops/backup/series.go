@@ -68,7 +68,7 @@ func first(numbers []int) int {
 }
 
 // next returns the folder for a new backup, and the files that each shard may borrow from.
-func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Storage, [][]Base, error) {
+func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Storage, map[cluster.ShardID][]Base, error) {
 	if err := s.checkVacant(ctx, s.Storage); err != nil {
 		return nil, nil, err
 	}
@@ -126,7 +126,7 @@ func (o *Options) checkUnpruned(ctx context.Context, folder Storage) error {
 }
 
 // basesIn returns each shard's files in one backup, as any other folder names them.
-func (s series) basesIn(ctx context.Context, number int, spec cluster.Spec) ([][]Base, error) {
+func (s series) basesIn(ctx context.Context, number int, spec cluster.Spec) (map[cluster.ShardID][]Base, error) {
 	m, err := s.readManifest(ctx, s.folder(number), manifestName)
 	switch {
 	case errors.Is(err, ErrDamaged):
@@ -136,9 +136,9 @@ func (s series) basesIn(ctx context.Context, number int, spec cluster.Spec) ([][
 	case m.Cluster != spec:
 		return nil, fmt.Errorf("%s holds the backups of another cluster: give each cluster a place of its own", s.Storage)
 	}
-	bases := make([][]Base, len(m.Shards))
-	for shard := range bases {
-		p := m.part(cluster.ShardID(shard))
+	bases := make(map[cluster.ShardID][]Base, len(m.Shards))
+	for _, shard := range m.shardIDs() {
+		p := m.part(shard)
 		p.Run = path.Join("..", folderName(number), p.Run)
 		bases[shard] = worthKeeping(append(p.Bases, Base{Stored: p.Stored, Lends: p.Holds}))
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -66,7 +67,9 @@ func (r *reader) consult(ctx context.Context, homes []cluster.ShardID) (failure 
 	learn := func(shards []cluster.ShardID) (others []cluster.ShardID) {
 		for _, shard := range slices.Compact(slices.Sorted(slices.Values(shards))) {
 			if r.decisionsOf(shard) == nil {
-				if _, err := r.stateBefore(ctx, shard); err != nil {
+				if _, err := r.stateBefore(ctx, shard); errors.Is(err, errBornLate) {
+					r.decisions.Store(shard, decisions{})
+				} else if err != nil {
 					failure = fmt.Errorf("learn from shard %d whether a transaction has committed: %w", shard, err)
 				}
 			}

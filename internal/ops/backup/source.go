@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/replica/txns"
@@ -63,6 +62,8 @@ func (r *reader) close() {
 	r.machines.close()
 }
 
+func (r *reader) expected() cluster.Map { return r.cluster.Map() }
+
 // encoder writes a shard's entries to a spool.
 type encoder interface {
 	// begin forgets what was added.
@@ -74,6 +75,8 @@ type encoder interface {
 type Copied struct {
 	// Index is the position in the shard's log at which it was copied.
 	Index uint64 `json:"index"`
+	// Depth is the shard's at that position.
+	Depth cluster.Depth `json:"depth,omitempty"`
 	Contents
 	// Undecided means that it leaves out a transaction whose home did not answer, and which may have committed.
 	Undecided bool `json:"undecided,omitempty"`
@@ -140,16 +143,16 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	position, err := r.position(ctx, shard)
 	var lead resp.Value
 	if err == nil && !stateOnly && r.cluster.Format() >= cluster.Format6 {
-		lead, err = ask(ctx, r.cluster, r.cluster.Map().Start(shard), false, command.LeadArgs())
+		lead, err = ask(ctx, r.cluster, r.start(shard), false, command.LeadArgs())
 	}
 	if err != nil {
 		return err
 	}
 	at := moment{
 		Request: wire.SnapshotRequest{Cluster: r.cluster.Spec().ID, Shard: shard, MinIndex: position.least, Class: wire.Backup, Cut: r.cut.Number, StateOnly: stateOnly},
-		Span:    r.cluster.Map().Span(shard), Lead: cluster.Millis(lead.Int), told: position.told,
+		Spec:    r.cluster.Spec(), Lead: cluster.Millis(lead.Int), told: position.told,
 	}
-	cell := &r.cells[r.cluster.Map().CellOf(shard)]
+	cell := r.cellOf(shard)
 	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errNoReplica)
 	notKept := 0
@@ -162,7 +165,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 		switch {
 		case errors.Is(err, errNotKept):
 			if notKept++; notKept == len(holding.Voters) {
-				return errCutLost
+				return r.whyNotKept(ctx, shard)
 			}
 		case isPassing(err): // the others would most likely fare no better, so this counts against the patience now
 			r.shun(m)
@@ -186,7 +189,9 @@ func (e localError) Unwrap() error { return e.error }
 func isLocal(err error) bool { return errors.As(err, new(localError)) }
 
 // isFinal reports whether it is of no use to try again at this cut.
-func isFinal(err error) bool { return isLocal(err) || errors.Is(err, errCutLost) }
+func isFinal(err error) bool {
+	return isLocal(err) || errors.Is(err, errCutLost) || errors.Is(err, errBornLate)
+}
 
 func local(err error) error {
 	if err == nil {
@@ -222,7 +227,7 @@ func (r *reader) accept(at moment, state *replica.State) error {
 		return fmt.Errorf("the copy is as of entry %d, and should be as of entry %d or later", state.Applied, request.MinIndex)
 	}
 	if !at.told {
-		r.cut.noteUntold(request.Shard, cuts.LastStep)
+		r.cut.noteUntold(request.Shard, lastStepOf(state))
 	}
 	r.noteDecisions(request.Shard, state)
 	return nil
@@ -231,7 +236,7 @@ func (r *reader) accept(at moment, state *replica.State) error {
 // moment says which copy of a shard is wanted.
 type moment struct {
 	Request wire.SnapshotRequest
-	Span    rows.Span
+	Spec    cluster.Spec
 	// Lead turns its expiries into dates.
 	Lead cluster.Millis
 	// told is position.told.
@@ -250,7 +255,9 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if err := w.begin(); err != nil {
 		return c, local(err)
 	}
-	settled, keys, err := Settle(at.Span, &from.state, from.rows(), func(txn *txns.Txn) bool { return slices.Contains(committed, txn.ID) })
+	c.Depth = from.state.Config.Depth
+	span := SpanOf(at.Spec, at.Request.Shard, &from.state)
+	settled, keys, err := Settle(span, &from.state, from.rows(), func(txn *txns.Txn) bool { return slices.Contains(committed, txn.ID) })
 	if err != nil {
 		return c, err
 	}
@@ -259,7 +266,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 		return local(w.add(e))
 	}}
 	unpaced := 0
-	settled.Scan(at.Span, func(key, value []byte) bool {
+	settled.Scan(span, func(key, value []byte) bool {
 		if unpaced += len(key) + len(value); unpaced >= paceBytes {
 			err, unpaced = from.rest(unpaced), 0
 		}

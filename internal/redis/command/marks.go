@@ -130,22 +130,77 @@ func (k Keyspace) MarkOf(shard cluster.HashRange, s Stream) (Mark, error) {
 
 // FateOf looks up the keys of some entries, which may weigh RestoreWeight together.
 func (k Keyspace) FateOf(shard cluster.HashRange, s Stream, entries []Entry) (all Fate, err error) {
-	var names [Databases]Args
-	for i := range entries {
-		e := &entries[i]
-		names[e.DB] = append(names[e.DB], e.Name)
-	}
-	for db, names := range names {
-		if len(names) == 0 {
-			continue
-		}
-		_, some, err := k.askRestored(shard, DB(db), s, names)
+	for db, names := range namesByDB(entries) {
+		_, some, err := k.askRestored(shard, db, s, names)
 		if err != nil {
 			return all, err
 		}
 		all.Missing, all.Changed = all.Missing+some.Missing, all.Changed+some.Changed
 	}
 	return all, nil
+}
+
+func namesByDB(entries []Entry) map[DB]Args {
+	names := map[DB]Args{}
+	for i := range entries {
+		e := &entries[i]
+		names[e.DB] = append(names[e.DB], e.Name)
+	}
+	return names
+}
+
+// StampsOf returns those of the last writes to the keys of some entries, if they exist. It needs cluster.Format6.
+func (k Keyspace) StampsOf(shard cluster.HashRange, entries []Entry) (stamps []uint64, err error) {
+	for db, names := range namesByDB(entries) {
+		v, err := k.Ask(shard, false, db.In(append(Words("_stamps"), names...)))
+		if err != nil {
+			return nil, err
+		}
+		stamps = append(stamps, readStamps(v.Text)...)
+	}
+	return stamps, nil
+}
+
+// NotOf returns those of some stamps that are not of a stream's writes to a shard. It needs cluster.Format6.
+func (k Keyspace) NotOf(shard cluster.HashRange, s Stream, stamps []uint64) ([]uint64, error) {
+	encoded, _ := binary.Append(nil, binary.BigEndian, stamps) // which have a fixed size
+	v, err := k.Ask(shard, false, Args{[]byte("_foreign"), s.name(), encoded})
+	return readStamps(v.Text), err
+}
+
+func readStamps(b []byte) (stamps []uint64) {
+	for ; len(b) >= 8; b = b[8:] {
+		stamps = append(stamps, binary.BigEndian.Uint64(b))
+	}
+	return stamps
+}
+
+// tellStamps is "_stamps key...".
+func tellStamps(x *request, args Args) error {
+	var stamps []byte
+	for _, key := range args[1:] {
+		if h, err := x.load(key); err != nil {
+			return err
+		} else if h.exists() {
+			stamps = binary.BigEndian.AppendUint64(stamps, h.stamp)
+		}
+	}
+	x.out = resp.AppendBulk(x.out, stamps)
+	return nil
+}
+
+// foreignStamps is "_foreign stream stamps". It replies with those that have no receipt.
+func foreignStamps(x *request, args Args) error {
+	var foreign []byte
+	for _, stamp := range readStamps(args[2]) {
+		if receipt, err := (marks{x}).receipt(args[1], stamp); err != nil {
+			return err
+		} else if !receipt.exists() {
+			foreign = binary.BigEndian.AppendUint64(foreign, stamp)
+		}
+	}
+	x.out = resp.AppendBulk(x.out, foreign)
+	return nil
 }
 
 func (k Keyspace) askRestored(shard cluster.HashRange, db DB, s Stream, keys Args) (Mark, Fate, error) {

@@ -322,6 +322,8 @@ func table() []group {
 			def("_census", 3, internal, none, outwaiting(censusStep), "", ""),
 			def("_flush", -2, internal|Write, none, outwaiting(flushStep), "", ""),
 			def("_restore", -3, internal|Write, none, restoreStep, "", ""),
+			def("_stamps", -2, internal, none, tellStamps, "", ""),
+			def("_foreign", 3, internal, none, foreignStamps, "", ""),
 			def("_restored", -2, internal, none, restored, "", ""),
 			def("_note", -1, internal, none, restoreNote, "", ""),
 			def("_noted", 2, internal, none, jobNote, "", ""),

@@ -4,6 +4,7 @@ package commandtest
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -115,9 +116,11 @@ type Cluster struct {
 	// may call apply once. It runs on a goroutine for each call.
 	Intercept func(call router.Call, apply func() router.Result) router.Result
 
-	owners cluster.Map
-	shards []*Shard
-	locks  []sync.Mutex
+	// owners is the truth, and heard what a router would know of it. Splitting guards their changes.
+	owners, heard atomic.Pointer[cluster.Map]
+	splitting     sync.Mutex
+	shards        []*Shard
+	locks         []sync.Mutex
 	// blocked has each shard's calls that wait for a lock.
 	blocked [][]router.Call
 }
@@ -129,8 +132,10 @@ func NewCluster(shards int) *Cluster {
 
 // NewClusterOf returns an empty cluster of any map that has a shard 0.
 func NewClusterOf(owners cluster.Map) *Cluster {
-	ids := owners.IDs()
-	c := &Cluster{owners: owners, shards: make([]*Shard, ids), locks: make([]sync.Mutex, ids), blocked: make([][]router.Call, ids)}
+	ids := owners.IDs() + spareIDs
+	c := &Cluster{shards: make([]*Shard, ids), locks: make([]sync.Mutex, ids), blocked: make([][]router.Call, ids)}
+	c.owners.Store(&owners)
+	c.heard.Store(&owners)
 	for _, r := range owners.Ranges() {
 		c.shards[r.Shard] = NewShard(r.HashRange)
 	}
@@ -139,15 +144,15 @@ func NewClusterOf(owners cluster.Map) *Cluster {
 
 // Spec returns the cluster's shape.
 func (c *Cluster) Spec() cluster.Spec {
-	return cluster.Spec{ID: 1, Shards: uint32(c.owners.Len()), Cells: 1}
+	return cluster.Spec{ID: 1, Shards: uint32(c.Map().Root(c.Map().ShardOf(cluster.AllHashes.Last))) + 1, Cells: 1}
 }
 
 // Map returns which shard owns each hash.
-func (c *Cluster) Map() cluster.Map { return c.owners }
+func (c *Cluster) Map() cluster.Map { return *c.heard.Load() }
 
 // ShardOf returns the shard that a call goes to.
 func (c *Cluster) ShardOf(call router.Call) cluster.ShardID {
-	return c.owners.ShardOf(call.Hashes().First)
+	return c.owners.Load().ShardOf(call.Hashes().First)
 }
 
 // Format returns the first shard's. Change a shard's only while no call is under way.

@@ -32,7 +32,7 @@ func (c *Cluster) forward(id cluster.ShardID) {
 	if c.locks[id].Unlock(); len(parcel.Entries) == 0 {
 		return
 	}
-	exchange := c.owners.ShardOf(setting.To)
+	exchange := c.owners.Load().ShardOf(setting.To)
 	c.locks[exchange].Lock()
 	to := c.shards[exchange]
 	to.outbox.parcel = &parcel

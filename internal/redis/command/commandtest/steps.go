@@ -16,7 +16,7 @@ import (
 
 // Open returns how many transactions are prepared or recorded in all shards.
 func (c *Cluster) Open() (n int) {
-	for _, r := range c.owners.Ranges() {
+	for _, r := range c.owners.Load().Ranges() {
 		c.locks[r.Shard].Lock()
 		n += c.shards[r.Shard].txns.Len()
 		c.locks[r.Shard].Unlock()
@@ -31,8 +31,11 @@ func (c *Cluster) run(call router.Call) {
 		return
 	}
 	var again []router.Call
-	id := c.ShardOf(call)
-	c.locks[id].Lock()
+	id, served := c.lockFor(call)
+	if !served {
+		call.Done(router.Result{Err: router.ErrRegroup})
+		return
+	}
 	s := c.shards[id]
 	now := cluster.Millis(time.Now().UnixMilli()) - s.Lead
 	var reply []byte
@@ -116,5 +119,5 @@ func (c *Cluster) settle(id cluster.ShardID, txn *txns.Txn) {
 }
 
 func (c *Cluster) send(e wire.Errand) {
-	go c.run(router.Call{To: c.owners.Start(e.To), Write: true, Body: e.Step, Done: func(router.Result) {}})
+	go c.run(router.Call{To: c.owners.Load().Start(e.To), Write: true, Body: e.Step, Done: func(router.Result) {}})
 }

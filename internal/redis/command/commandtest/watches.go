@@ -11,8 +11,7 @@ import (
 // watch polls for what a call waits for, until it lapses.
 func (c *Cluster) watch(call router.Call, left time.Duration) {
 	const pause = 2 * time.Millisecond
-	id := c.ShardOf(call)
-	c.locks[id].Lock()
+	id, _ := c.lockFor(call)
 	s := c.shards[id]
 	s.Evaluate(cluster.Millis(time.Now().UnixMilli())-s.Lead, false, call.Body)
 	things := s.Last.Ready
