@@ -353,29 +353,40 @@ func TestTheHalvesAreCountedWhileWritesGoOn(t *testing.T) {
 	})
 }
 
-// freezeChild keeps the planner's orders for the child from its leader.
-func (c *cradle) freezeChild() (release func(deliver bool)) {
-	return c.ensnare(func(_, _ *host, f *wire.Frame) bool {
-		f.Control = slices.DeleteFunc(f.Control, func(m wire.Control) bool { order, ok := m.(*wire.Order); return ok && order.Shard == child })
-		return false
+// silencePlanner gives the planning to a machine that holds nothing, and keeps its orders back.
+func (c *cradle) silencePlanner() (release func(deliver bool)) {
+	c.addMachine(onDemandMachine(0))
+	defer c.pass(time.Second)
+	return c.ensnare(func(from, _ *host, f *wire.Frame) bool {
+		return from != &c.operator.host && slices.ContainsFunc(f.Control, func(m wire.Control) bool { _, ok := m.(*wire.Order); return ok })
 	})
+}
+
+// replace moves the parent from one machine to a new one.
+func (c *cradle) replace(m *machine) {
+	c.spare(m)
+	heir, id := c.machines[len(c.machines)-1], m.replicas[parent].replica.ID()
+	if !c.await(time.Minute, func() bool {
+		c.sendOrder(c.leader(parent), parent, wire.AddReplica, heir.id, id)
+		return c.awaitRemoval(m, time.Second)
+	}) {
+		fail("a member that is replaced stays", "")
+	}
 }
 
 func TestMembersThatTheParentHasRemovedStillVoteInTheChild(t *testing.T) {
 	inCradle(t, func(c *cradle) {
 		incr, absent := "INCR "+c.keyIn(child, 0), c.followers[:2]
 		c.do(parent, incr)
-		thaw, feed, mend := c.freezeChild(), c.starve(absent...), c.sever(hostsOf(absent)...)
+		thaw := c.silencePlanner()
+		mend := c.ensnare(func(from, to *host, _ *wire.Frame) bool {
+			return slices.Contains(hostsOf(absent), from) || slices.Contains(hostsOf(absent), to)
+		})
 		c.split()
-		for _, m := range absent {
-			c.spare(m)
-		}
-		if !c.awaitRemoval(absent[0], time.Minute) || !c.awaitRemoval(absent[1], time.Minute) {
-			fail("a shard keeps a member that is cut off", "")
-		}
+		c.replace(absent[0])
+		c.replace(absent[1])
 		c.destroy(c.leader(child))
-		feed(false)
-		mend()
+		mend(false)
 		thaw(true)
 		c.expect("a child forgets a saved write", child, incr, ":2")
 	})
@@ -402,18 +413,18 @@ func TestAMemberThatSavedASplitKeepsTheChildsRows(t *testing.T) {
 func TestAHalfIsNotDroppedUntilTheSplitIsStored(t *testing.T) {
 	inCradle(t, func(c *cradle) {
 		m := c.followers[0]
-		spare := c.machinesWhere(func(m *machine) bool { return m.replicas[parent] == nil })[0]
-		c.do(parent, "SET "+c.keyIn(child, 0)+" "+strings.Repeat("v", c.setup.checkpointBytes))
-		c.pass(time.Second)
+		defer c.silencePlanner()(false)
+		for _, half := range []cluster.ShardID{child, parent} {
+			c.do(parent, "SET "+c.keyIn(half, 0)+" "+strings.Repeat("v", c.setup.checkpointBytes))
+			c.pass(time.Second)
+		}
 		// The checkpoint of the split has to wait for this one.
 		m.health.checkpointsStall = true
 		c.do(parent, "SET "+c.keyIn(parent, 0)+" "+strings.Repeat("v", c.setup.checkpointBytes))
 		c.pass(time.Second)
 		c.split()
-		c.sendOrder(c.leader(parent), parent, wire.AddReplica, spare.id, m.replicas[parent].replica.ID())
-		if !c.await(time.Minute, func() bool { return m.replicas[parent] == nil }) {
-			fail("a member that is replaced stays", "")
-		}
+		c.replace(m)
+		c.pass(time.Second)
 		m.health.checkpointsStall = false
 		c.pass(time.Second)
 	})
@@ -423,6 +434,7 @@ func TestASlowLastStepGivesWayToWrites(t *testing.T) {
 	inCradle(t, func(c *cradle) {
 		incr := "INCR " + c.keyIn(parent, 0)
 		c.do(parent, incr)
+		defer c.silencePlanner()(false)
 		c.workTime = time.Second
 		for end := c.now + 5*time.Second; c.now < end; c.pass(20 * time.Millisecond) {
 			c.orderSplit(parent)
