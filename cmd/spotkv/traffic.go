@@ -17,7 +17,7 @@ import (
 
 type trafficCommand struct {
 	Addr         []string      `required:"" placeholder:"HOST:PORT" help:"The gateways."`
-	Shards       uint32        `required:"" help:"The cluster's number of shards, so that each can be probed."`
+	Shards       uint32        `default:"1024" help:"Probe this many equal ranges of the hashes. To reach every shard, give their number, or four times that once they have split."`
 	Duration     time.Duration `default:"1m" help:"How long to send."`
 	Rate         int           `default:"2000" help:"Operations a second."`
 	ProbeRate    int           `help:"Probes a second, dealt round the shards (default: a tenth of the rate)."`

@@ -40,7 +40,7 @@ var lastCopyMutants = []struct {
 	{"a leader has the last copy that stays deleted", []catcher{simulated("TestAReplacedVoterKeepsTheOnlyCopyThatStays", "the last copy was deleted")},
 		edit{"core/replica/removal.go", " && outlastedByMember(r.leader, on)", ""}},
 	{"a planner has the last copy that stays deleted", []catcher{simulated("TestAReplacedVoterKeepsTheOnlyCopyThatStays", "the last copy was deleted")},
-		edit{"core/planner/observe.go", " && s.lastsAsLongAs(m, p.now)", ""}},
+		edit{"core/planner/observe.go", " && s.lastsAsLongAs(on, p.now)", ""}},
 	{"an unfinished copy makes up for an absent voter", []catcher{simulated("TestNoWriteIsSavedBesideAnAbsentVoterAndAnUnfinishedCopy", "a saved write died")},
 		edit{"core/replica/survivors.go", "s.away && s.following == 0", "s.away && s.following|s.copying == 0"}},
 	{"a survivor is forgotten once it is dropped", []catcher{simulated("TestNoWriteIsSavedBesideAnAbsentNewCopyAndAnUnfinishedOne", "a saved write died")},

@@ -33,6 +33,9 @@ type CellSummary struct {
 	GrowthSet Millis `json:"growth_set,omitempty"`
 	// Open means that a cell which was added has once had enough machines for shards. It stays set.
 	Open bool `json:"open,omitempty"`
+	// Shards counts the cell's, and Apart means that its running time is not every other cell's. Both are set only once there is Growth.
+	Shards int  `json:"shards,omitempty"`
+	Apart  bool `json:"apart,omitempty"`
 }
 
 // Merge returns the later of two rows of a cell, with what only an operator or an upgrade can change taken from
@@ -135,7 +138,7 @@ func (a Atlas) Since(stamps []Millis) []CellSummary {
 
 // Lacks reports whether an atlas with some stamps has a later row than this one.
 func (a Atlas) Lacks(stamps []Millis) bool {
-	return slices.ContainsFunc(a, func(row CellSummary) bool {
+	return len(stamps) > len(a) || slices.ContainsFunc(a, func(row CellSummary) bool {
 		return int(row.Cell) < len(stamps) && row.Stamp < stamps[row.Cell]
 	})
 }

@@ -16,6 +16,9 @@ type Growth struct {
 // DefaultGrowth gives shards of about 50 MB, and cells that a fleet of 128 machines each does not outgrow by chance.
 var DefaultGrowth = Growth{SplitBytes: 96e6, CellMachines: 144}
 
+// MaxCells bounds the cells to which a cluster grows.
+const MaxCells = 256
+
 const (
 	leastSplitBytes, mostSplitBytes = 1e4, 1e10
 	leastCell, mostCell             = ReplicationFactor + 1, 512

@@ -25,6 +25,7 @@ var controlTypes = []Control{
 	(*trustClocks)(nil),
 	(*SetGrowth)(nil),
 	(*Usage)(nil),
+	(*GuestQuery)(nil), (*Guests)(nil), (*Tidings)(nil), (*Ruling)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -26,6 +26,8 @@ type Ping struct {
 	// Wall and Lead go with AskTime, and are the sender's. Earlier releases use the keys 8 to 10.
 	Wall cluster.Millis `cbor:"20,keyasint,omitempty"`
 	Lead cluster.Millis `cbor:"21,keyasint,omitempty"`
+	// Knows, from a node of another cell, names its version of the receiver's record. If that is old, Machines answers it too.
+	Knows uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.

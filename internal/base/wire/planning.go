@@ -40,6 +40,8 @@ type Report struct {
 	// HotKeys has requests a second, every few seconds. Resized has the bytes of large keys that were written.
 	HotKeys []KeyFigure `cbor:"30,keyasint,omitempty"`
 	Resized []KeyFigure `cbor:"31,keyasint,omitempty"`
+	// Guests are the members of Shards that are in other cells.
+	Guests []cluster.Machine `cbor:"33,keyasint,omitempty"`
 	// HotTags goes with HotKeys, and sums all the keys of each tag.
 	HotTags []KeyFigure `cbor:"32,keyasint,omitempty"`
 }
@@ -137,6 +139,8 @@ type Order struct {
 	Version uint64
 	Node    cluster.NodeID
 	Replica cluster.ReplicaID
+	// Guest is the record of Node, if that is in another cell.
+	Guest *cluster.Machine `cbor:",omitempty"`
 	// ForFirst says that DropReplica makes room for a shard that has no copy which stays.
 	ForFirst bool `cbor:",omitempty"`
 	// Standby has AddReplica add a standby, in the place of any that the shard has.

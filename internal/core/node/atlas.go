@@ -28,6 +28,8 @@ const (
 	silentAfter = 5
 	// plannerRounds is the number after which a node that no planner answers probes its whole cell.
 	plannerRounds = 2
+	// After apartAfter answers in a row that differ by apartBy, another cell's running time counts as another.
+	apartAfter, apartBy = 2, 100 * time.Millisecond
 	// maxContacts bounds a row that keeps the machines which its author never met.
 	maxContacts = 1024
 )
@@ -63,6 +65,8 @@ type cells struct {
 type link struct {
 	// turn is the index of the contact to ask, and missed counts the rounds since an answer.
 	turn, missed int
+	// apart counts the answers in a row whose running time was not this cell's.
+	apart int
 }
 
 // exchange begins a round, when next has come. The planner is nil unless it is this node's.
@@ -129,14 +133,18 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	}
 	row.Readable = min(row.Readable, c.roster.Readable())
 	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, nil
-	row.Growth, row.GrowthSet = old.Growth, old.GrowthSet
+	row.Growth, row.GrowthSet, row.Open = old.Growth, old.GrowthSet, row.Open || old.Open
+	growth, _ := c.atlas.Growth()
+	row.Apart = growth.CellMachines > 0 && slices.ContainsFunc(c.links, func(l link) bool { return l.apart >= apartAfter })
 	for _, m := range c.fencedInCell() {
 		row.Fenced = append(row.Fenced, m.ID)
 	}
 	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools()
-	changed := !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
+	// Seeds go by the rows to tell whether a cell is full.
+	urgent = urgent || row.Open != old.Open || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
+	changed := row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || (changed && c.now.Mono >= c.rowDue) {
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
 		c.mergeFirsthand([]cluster.CellSummary{row})
@@ -225,7 +233,7 @@ func (c *cells) onNews(from cluster.NodeID, news *wire.AtlasNews, fromPlanner bo
 	if int(news.Cell) < len(c.links) && c.links[news.Cell].missed > 0 {
 		// The first to answer in a round is asked in the next.
 		turn := slices.IndexFunc(c.atlas[news.Cell].Contacts, func(contact cluster.Contact) bool { return contact.ID == from })
-		c.links[news.Cell] = link{turn: max(turn, 0)}
+		c.links[news.Cell].turn, c.links[news.Cell].missed = max(turn, 0), 0
 	}
 	if news.Stamps != nil {
 		c.relaying.send(from, &wire.AtlasNews{Cell: c.Self().Cell, Rows: c.atlas.Since(news.Stamps), Silent: c.silent})
@@ -235,7 +243,12 @@ func (c *cells) onNews(from cluster.NodeID, news *wire.AtlasNews, fromPlanner bo
 // merge takes in whatever is news in some rows.
 func (c *cells) merge(rows []cluster.CellSummary) {
 	for _, row := range rows {
-		if int(row.Cell) >= len(c.atlas) {
+		if int(row.Cell) == len(c.atlas) && len(c.atlas) < cluster.MaxCells && row.Stamp > 0 {
+			c.env.Log.Info("a cell has been added", "cell", row.Cell)
+			if c.atlas = append(slices.Clip(c.atlas), cluster.CellSummary{Cell: row.Cell}); c.links != nil {
+				c.links = append(c.links, link{})
+			}
+		} else if int(row.Cell) >= len(c.atlas) {
 			continue
 		}
 		if row = c.atlas[row.Cell].Merge(row); row.Stamp > c.atlas[row.Cell].Stamp {
@@ -266,4 +279,27 @@ func (c *cells) format() cluster.Format {
 
 func (c *cells) homeOf(shard cluster.ShardID) cluster.CellID {
 	return c.spec.HomeOf(shard, c.atlas.Homes(c.spec))
+}
+
+// grown reports whether a cell has been added.
+func (c *cells) grown() bool { return len(c.atlas) > int(c.spec.Cells) }
+
+// compareTime takes the header of a frame from some cell.
+func (c *cells) compareTime(cell cluster.CellID, h *wire.Header) {
+	if int(cell) < len(c.links) && cell != c.Self().Cell {
+		if c.links[cell].apart++; h.Wall.Sub(c.time).Abs() < apartBy+c.roster.Stretch() {
+			c.links[cell].apart = 0
+		}
+	}
+}
+
+// tellOther sends a message to two machines of another cell. This node cannot tell which are dead. The first in its row wrote that, so it ran lately.
+func (c *cells) tellOther(cell cluster.CellID, message wire.Control) {
+	if int(cell) >= len(c.atlas) || len(c.atlas[cell].Contacts) == 0 {
+		return
+	}
+	contacts := c.atlas[cell].Contacts
+	for _, contact := range slices.Compact([]cluster.Contact{contacts[c.env.Rand.IntN(len(contacts))], contacts[0]}) {
+		c.out.Control(contact, message)
+	}
 }

@@ -30,8 +30,10 @@ type census struct {
 	cells  *cells
 
 	// The last one began at began, and asked so many. Each of the answers has been reckoned with, unless fresh.
-	began   time.Duration
-	asked   int
+	began time.Duration
+	asked int
+	// abroad counts the machines of other cells that it asked as well.
+	abroad  int
 	answers []cluster.Answer
 	fresh   bool
 	// wide means that it asked everyone, and widen that the next is to, since a panel has not settled the time or the date.
@@ -53,7 +55,7 @@ func (c *census) hear(peer cluster.NodeID, differs bool) {
 	switch {
 	case !differs:
 		c.differing = 0
-	case c.differing == 0:
+	case c.differing == 0 && !c.roster.IsGuest(c.roster.Get(peer)):
 		c.differing = peer
 	case c.differing != peer:
 		c.repeat(censusGap)
@@ -114,7 +116,7 @@ func (c *census) tick() (wake time.Duration) {
 	if now >= c.began+censusPatience {
 		c.reckon()
 	}
-	if c.clock.Drifted() {
+	if c.clock.Drifted() || c.cells.grown() {
 		c.repeat(censusEvery)
 	}
 	if now >= c.due {
@@ -149,10 +151,27 @@ func (c *census) ask() {
 	for _, p := range peers {
 		c.out.Control(p.Contact(), ping)
 	}
+	c.askOtherCells(ping)
 	c.began, c.asked, c.answers, c.fresh, c.widen = now, len(peers), c.answers[:0], false, false
 	c.due, c.gap = now+censusEvery, min(2*max(c.gap, censusPatience), 2*censusEvery)
 	if !c.clock.Sure() {
 		c.widen, c.due = true, now+max(censusPatience, time.Duration(c.asked)*censusCost/10)
+	}
+}
+
+// askOtherCells makes one running time of all cells', once one has been added. Shards then take their lifetimes from cell to cell.
+func (c *census) askOtherCells(ping *wire.Ping) {
+	var contacts []cluster.Contact
+	for _, row := range c.cells.atlas {
+		if c.cells.grown() && row.Cell != c.Self().Cell {
+			contacts = append(contacts, row.Contacts...)
+		}
+	}
+	c.abroad = min(len(contacts), censusPanel)
+	for i := range c.abroad {
+		drawn := i + c.env.Rand.IntN(len(contacts)-i)
+		c.out.Control(contacts[drawn], ping)
+		contacts[drawn] = contacts[i]
 	}
 }
 
@@ -169,18 +188,22 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	from := h.From
 	reading, ok := pong.Reading(h)
 	answer := cluster.Answer{Reading: reading, From: from, Asked: pong.Sent, Heard: c.now.Mono}
-	if p := c.roster.Get(from); !ok || p == nil || p.Fenced || pong.Cell != c.Self().Cell || !c.clock.Current(&answer) {
+	p, foreign := c.roster.Get(from), pong.Cell != c.Self().Cell
+	if !ok || !c.clock.Current(&answer) || (foreign && c.abroad == 0) || (!foreign && (p == nil || p.Fenced)) {
 		return
+	}
+	if foreign && c.clock.Time() != 0 {
+		answer.Wall = 0 // it has no say in the date
 	}
 	c.answers = append(slices.DeleteFunc(c.answers, func(a cluster.Answer) bool { return a.From == from }), answer)
 	c.fresh = true
-	if len(c.answers) >= c.asked || (!c.clock.Sure() && c.twoAreSure()) {
+	if len(c.answers) >= c.asked+c.abroad || (!c.clock.Sure() && c.twoAreSure()) {
 		c.reckon()
 	}
 }
 
 func (c *census) reckon() {
-	if !c.fresh || len(c.answers) < min(c.asked, 2) {
+	if !c.fresh || len(c.answers) < min(c.asked, 2) || (c.asked == 0 && len(c.answers) < min(c.abroad, 2)) {
 		return
 	}
 	was := c.clock.Reading()
@@ -192,7 +215,7 @@ func (c *census) reckon() {
 	}
 	machines := max(c.roster.Clocks(c.allShardsServe())+len(c.cells.strangers()), cluster.ReplicationFactor)
 	// A cell has no time if all say so. Nor has it where a node that has heard none holds replicas, which a founding or a recovery made.
-	disputed := c.clock.Reckon(c.now, c.answers, machines, len(c.answers)+1 >= machines || !c.host.Empty())
+	disputed := c.clock.Reckon(c.now, c.answers, machines, (len(c.answers)+1 >= machines && !c.cells.grown()) || !c.host.Empty())
 	if c.fresh = false; !c.clock.Sure() {
 		return
 	}

@@ -65,7 +65,7 @@ func (n *Node) onCreate(operator cluster.NodeID, order *wire.Create) {
 }
 
 func (n *Node) onWelcome(w *wire.Welcome) {
-	if w.Spec.ID == 0 || w.Spec.Validate() != nil || uint16(w.Cell) >= w.Spec.Cells || len(w.Atlas) != int(w.Spec.Cells) {
+	if w.Spec.ID == 0 || w.Spec.Validate() != nil || int(w.Cell) >= len(w.Atlas) || len(w.Atlas) < int(w.Spec.Cells) {
 		return
 	}
 	if n.cells.refusal = n.Self().Formats.Check(w.Atlas); n.cells.refusal != nil {
@@ -97,9 +97,9 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	self.Cell = cell
 	n.spec, n.owners, n.out.Header.Cluster = spec, spec.Map(), spec.ID
 	n.founding.waiting, n.joining.next = nil, 0
-	n.roster.Merge(machines)
+	n.roster.Admit(machines)
 	if n.options.AwaitSpare {
-		n.readiness.begin(len(n.cells.atlas), n.now.Mono)
+		n.readiness.begin(n.cells.atlas.Homes(spec), n.now.Mono)
 	}
 	for i := range n.cells.atlas {
 		n.cells.heedRow(&n.cells.atlas[i])

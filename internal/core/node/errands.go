@@ -12,7 +12,7 @@ import (
 // One for another cell also goes straight to the planner that the atlas names.
 
 // maxErrandHops ends a loop among nodes that disagree on who plans or leads.
-const maxErrandHops = 6
+const maxErrandHops = 8
 
 // sendErrands starts those of this node's leaders on their way.
 func (n *Node) sendErrands() {
@@ -33,34 +33,50 @@ func (n *Node) onErrand(e *wire.Errand) {
 	if taken || e.Hops >= maxErrandHops {
 		return
 	}
-	next := n.roster.Contact(leader)
-	if leader == 0 {
-		next = n.towards(e)
-	}
 	passed := &wire.Errand{To: e.To, Hops: e.Hops + 1, Step: e.Step, Delivery: e.Delivery}
-	if next.ID != 0 {
-		n.out.Control(next, passed)
+	if leader != 0 {
+		n.tell(leader, passed)
+		return
 	}
-	// This node cannot tell which machines of another cell are dead. The first in its row wrote that, so it ran lately.
-	if cell := n.cells.homeOf(e.To); cell != n.Self().Cell {
-		if row := n.cells.atlas[cell].Contacts; len(row) > 0 && row[0].ID != next.ID {
-			n.out.Control(row[0], passed)
+	cells := []cluster.CellID{n.Self().Cell}
+	if e.Hops == 0 {
+		cells = n.cells.likely(e.To)
+	}
+	for _, cell := range cells {
+		if cell != n.Self().Cell {
+			n.cells.tellOther(cell, passed)
+		} else if next := n.towards(e); next.ID != 0 {
+			n.out.Control(next, passed)
 		}
 	}
 }
 
-// towards returns the next machine for an errand whose leader this node does not know, or none.
+// likely returns the cells in which to look for a shard. Its home knows where it is, but may be down. So once cells
+// have been added there is another: as often as not the one where it belonged before, and otherwise any.
+func (c *cells) likely(shard cluster.ShardID) []cluster.CellID {
+	home, homes := c.homeOf(shard), c.atlas.Homes(c.spec)
+	if homes == int(c.spec.Cells) {
+		return []cluster.CellID{home}
+	}
+	other := cluster.CellID(c.env.Rand.IntN(2 * homes))
+	if int(other) >= homes {
+		other = c.spec.HomeOf(shard, int(home))
+	}
+	return slices.Compact([]cluster.CellID{home, other})
+}
+
+// towards returns the next machine for an errand that is looking for its shard in this cell, or none.
 func (n *Node) towards(e *wire.Errand) cluster.Contact {
 	var choices []cluster.Contact
-	switch cell := n.cells.homeOf(e.To); {
-	case cell != n.Self().Cell:
-		choices = n.cells.atlas[cell].Contacts
-	case n.planning.planner != nil:
-		for _, id := range n.planning.planner.Voters(e.To) {
+	switch p := n.planning.planner; {
+	case p != nil && p.Neighbours.Lodging(e.To).ID != 0:
+		return p.Neighbours.Lodging(e.To)
+	case p != nil:
+		for _, id := range p.Voters(e.To) {
 			choices = append(choices, n.roster.Contact(id))
 		}
 	case e.Hops == 0:
-		choices = n.cells.atlas[cell].Contacts
+		choices = n.cells.atlas[n.Self().Cell].Contacts
 	default:
 		return n.roster.Contact(n.reporting.to)
 	}

@@ -219,7 +219,7 @@ func (s *inquiry) inquire(ask *wire.Progress) {
 
 // awaitsOtherCell reports whether the inquiry after a start still lacks another cell's word.
 func (s *inquiry) awaitsOtherCell() bool {
-	return s.spec.Cells > 1 && !s.cells.heardOther && s.now.Mono-s.began < askOtherCellsFor
+	return s.cells.atlas.Homes(s.spec) > 1 && !s.cells.heardOther && s.now.Mono-s.began < askOtherCellsFor
 }
 
 // noteLineage adds this run's lineage to sinceOld, and reports whether that is news. One

@@ -65,7 +65,7 @@ func (j *joining) tick(applicants func() []cluster.Machine) time.Duration {
 		}
 	case j.asked <= greetings:
 		j.tellSeeds(&wire.Ping{})
-	case len(seeds) > 0 && j.env.Rand.IntN(visitSeedEvery*int(j.spec.Cells)) == 0:
+	case len(seeds) > 0 && j.env.Rand.IntN(visitSeedEvery*len(j.cells.atlas)) == 0:
 		j.out.Control(cluster.Contact{Addr: seeds[j.env.Rand.IntN(len(seeds))]}, j.cells.join())
 	}
 	return j.next
@@ -105,6 +105,7 @@ func (j *joining) trouble() error {
 		return errors.New("the node is not in a cluster yet, and nor are the seeds that answer: run `spotkv init`, or give it a member as --seed")
 	case j.host == nil:
 		return fmt.Errorf("the node is not in a cluster yet: no other node answers at %q", j.options.Seeds)
+	case int(j.Self().Cell) >= j.cells.atlas.Homes(j.spec): // its cell is still gathering machines
 	case j.roster.Isolated() && lately(j.foreignAt):
 		return fmt.Errorf("the node hears too few of its cell: its data is of cluster %v, and a seed is in another cluster, %v. To join that one, empty its --dir", j.spec.ID, j.foreign)
 	case j.roster.Isolated():

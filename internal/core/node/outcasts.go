@@ -27,7 +27,7 @@ func (c *cells) fencedInCell() []cluster.Machine {
 // turnAway answers the frame of a machine that is shut out, and reports whether it was one.
 func (c *cells) turnAway(f *wire.Frame) bool {
 	peer := c.roster.Get(f.From)
-	if peer == nil {
+	if peer == nil || c.roster.IsGuest(peer) {
 		cell, fenced := c.fenced[f.From]
 		if fenced {
 			c.relaying.send(f.From, &wire.Machines{List: c.atlas[cell].FencedMachines()})

@@ -51,9 +51,9 @@ func (n *Node) currentPlanner() *planner.Planner {
 	p := &n.planning
 	if p.machinesStale {
 		p.machinesStale = false
-		machines := make([]planner.Machine, 0, len(n.roster.Peers()))
-		for _, peer := range n.roster.Peers() {
-			m := planner.Machine{Machine: peer.Machine}
+		machines := make([]planner.Machine, 0, len(n.roster.Known()))
+		for _, peer := range n.roster.Known() {
+			m := planner.Machine{Machine: peer.Machine, Guest: n.roster.IsGuest(peer)}
 			if !n.relaying.inTouch(peer) {
 				m.SilentSince = peer.SilentSince
 			}
@@ -70,6 +70,10 @@ func (n *Node) currentPlanner() *planner.Planner {
 }
 
 func (n *Node) onReport(from cluster.NodeID, report *wire.Report) {
+	if report.Guests != nil {
+		n.guests.admit(report.Guests...)
+		n.spreadChanges()
+	}
 	p := n.currentPlanner()
 	if p == nil {
 		return
@@ -81,6 +85,7 @@ func (n *Node) onReport(from cluster.NodeID, report *wire.Report) {
 	if ack := p.Observe(from, report); ack != nil {
 		n.send(from, ack)
 	}
+	n.guests.post(p)
 }
 
 func (n *Node) planningWake() time.Duration {
@@ -101,8 +106,12 @@ func (n *Node) tickPlanner() {
 	p := n.currentPlanner()
 	n.planning.planned = n.now.Mono
 	for _, order := range p.Plan() {
+		if order.Guest != nil {
+			n.guests.admit(*order.Guest)
+		}
 		n.send(order.To, &order.Order)
 	}
+	n.guests.post(p)
 	for _, pace := range p.Paces() {
 		n.send(pace.To, &pace.Pace)
 	}

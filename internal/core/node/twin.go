@@ -126,7 +126,7 @@ func (r *rivalry) tick() time.Duration {
 	case r.now.Mono >= r.nextAsk:
 		r.nextAsk = r.now.Mono + askAgainAfter
 		ping := &wire.Ping{Sent: r.now.Mono, ReplyTo: self.Addr}
-		for _, p := range r.roster.Peers() {
+		for _, p := range r.roster.Known() {
 			switch {
 			case p.Gone: // the others are asked again, since their replicas may have caught up
 			case p == self:

@@ -13,6 +13,8 @@ import (
 const (
 	// deathKnownWithin is how long a death takes to reach every atlas: the planner's 5 s, and three rounds.
 	deathKnownWithin = 6*time.Second + 3*atlasInterval
+	// mostArrivals bounds the new machines that a seed remembers.
+	mostArrivals = 4096
 	// referFor is how long a seed leaves a new machine to another node, which may hold it back or be out of reach.
 	referFor = deathKnownWithin + 3*atlasInterval
 )
@@ -23,7 +25,7 @@ type usher struct {
 	cells *cells
 	// held has when each new machine first asked that has lately been kept waiting for its cell.
 	held map[cluster.NodeID]time.Duration
-	// sent are the machines that this node has lately sent to a cell that had none of their pool.
+	// sent are the machines that this node has lately sent to a cell.
 	sent []arrival
 }
 
@@ -65,30 +67,70 @@ func (u *usher) refer(m *cluster.Machine) bool {
 	return true
 }
 
-// assignCell sets a new machine's cell, or reports that it must wait. It counts those
-// that the atlas may not show yet, or all the replacements of a pool could fill the same gap.
+// assignCell sets a new machine's cell, or reports that it must wait.
 func (u *usher) assignCell(m *cluster.Machine) bool {
+	c := u.cells
 	u.sent = slices.DeleteFunc(u.sent, func(a arrival) bool { return u.now.Mono-a.at > deathKnownWithin })
-	atlas := slices.Clone(u.cells.atlas)
-	for _, a := range u.sent {
-		if a.ID == m.ID {
-			m.Cell = a.Cell
-			return true
-		}
-		// One at the same address has started again, with a new id.
-		if row := &atlas[a.Cell]; row.Pools[a.Pool] == 0 && a.Addr != m.Addr {
-			pools := map[cluster.PoolID]int{}
-			maps.Copy(pools, row.Pools)
-			row.Pools, pools[a.Pool] = pools, 1
-		}
+	if i := slices.IndexFunc(u.sent, func(a arrival) bool { return a.ID == m.ID }); i >= 0 {
+		m.Cell = u.sent[i].Cell
+		return true
 	}
-	if planner.MayReplace(atlas, u.cells.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin {
+	atlas := u.expected(m)
+	if planner.MayReplace(atlas[:atlas.Homes(u.spec)], c.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin {
 		return false // until the atlas shows whether some cell needs it
 	}
-	if m.Cell = planner.ChooseCell(atlas, u.cells.silent, m); atlas[m.Cell].Pools[m.Pool] == 0 {
-		u.sent = append(u.sent, arrival{*m, u.now.Mono})
+	switch {
+	case len(c.silent) == 0 && planner.Outgrown(u.spec, atlas, m.Pool):
+		u.addCell(m)
+	case c.grown():
+		m.Cell = planner.ChooseGrownCell(atlas, c.silent, m)
+	default:
+		m.Cell = planner.ChooseCell(atlas, c.silent, m)
 	}
+	u.sent = append(u.sent[max(len(u.sent)-mostArrivals, 0):], arrival{*m, u.now.Mono})
 	return true
+}
+
+// expected returns the atlas with the machines that it may not show yet, but for a new one. Otherwise
+// all the replacements of a pool could fill the same gap, and a burst could overfill a cell.
+func (u *usher) expected(m *cluster.Machine) cluster.Atlas {
+	atlas, counted := slices.Clone(u.cells.atlas), map[cluster.NodeID]bool{}
+	for i := range atlas {
+		pools := map[cluster.PoolID]int{}
+		maps.Copy(pools, atlas[i].Pools)
+		atlas[i].Pools = pools
+		for _, contact := range atlas[i].Contacts {
+			counted[contact.ID] = true
+		}
+	}
+	if growth, _ := atlas.Growth(); growth.CellMachines > 0 {
+		pools := map[cluster.PoolID]int{}
+		for _, p := range u.roster.Peers() {
+			if counted[p.ID] = true; !p.Silent() && !p.Departing() {
+				pools[p.Pool]++
+			}
+		}
+		atlas[u.Self().Cell].Pools = pools
+	}
+	for _, a := range u.sent {
+		// One at the same address has started again, with a new id.
+		if pools := atlas[a.Cell].Pools; (!counted[a.ID] || pools[a.Pool] == 0) && a.Addr != m.Addr {
+			pools[a.Pool]++
+		}
+	}
+	return atlas
+}
+
+// addCell begins one with a new machine. If two seeds do so at once their rows are merged, and their machines meet as two parts of any cell do.
+func (u *usher) addCell(m *cluster.Machine) {
+	atlas := u.cells.atlas
+	m.Cell = cluster.CellID(len(atlas))
+	row := cluster.CellSummary{
+		Cell: m.Cell, Stamp: max(u.time, 1), Contacts: []cluster.Contact{m.Contact()}, Pools: map[cluster.PoolID]int{m.Pool: 1},
+		Readable: atlas.RequiredFormat(), Required: atlas.RequiredFormat(), NoStandbys: !atlas.Standbys(u.Self().Cell),
+	}
+	u.cells.merge([]cluster.CellSummary{row})
+	u.cells.tellCell(row)
 }
 
 // waited returns how long a new machine has been kept waiting, and begins to count if this is the first time.

@@ -61,7 +61,7 @@ func (f *fleet) conditionOf(m *machine) condition {
 
 // review applies the passing of time to machines and pools. It calls changed for each machine whose condition is new.
 func (f *fleet) review(changed func(*machine)) {
-	for _, m := range f.machines {
+	for _, m := range slices.Concat(f.machines, f.guests) {
 		if cond := f.conditionOf(m); cond != m.cond {
 			m.cond = cond
 			changed(m)
@@ -106,7 +106,7 @@ type loss struct {
 func (f *fleet) noteLoss(m *machine) {
 	wasLost := m.lost
 	switch {
-	case m.Draining || m.OnDemand:
+	case m.Draining || m.OnDemand || m.guest:
 		m.loss = loss{}
 	case m.Doomed():
 		m.lost, m.lostAt = true, f.now+min(m.Deadline.Sub(f.agreed), 0)

@@ -250,6 +250,10 @@ func (s *shard) worsens(voter, learner int) bool {
 	if from.cond != fit || s.behind.Has(voter) || from.OnDemand || from.Full || from.fill(s.bytes) > crampedFill {
 		return false
 	}
+	if from.guest != to.guest { // the families are mended afterwards
+		o := s.opening(only(voter), false, cluster.ReplicationFactor)
+		return !o.keepsZones(from, to)
+	}
 	gathers := s.seated(to) && to.group.zone == from.group.zone // see keepsSpread
 	return (to.OnDemand && s.anchoredWithout(only(voter))) || (s.crowdingAdded(voter, to) > 0 && !gathers)
 }

@@ -1,58 +1,149 @@
 package planner
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// catalog has the shards that a planner answers for: the roots that belong in its cell, and the children that reports imply.
+// catalog has the shards that a planner answers for: those that were last led in its cell, and
+// those that belong there, unless another cell claims them. So each shard is counted once, even if nobody leads it.
 type catalog struct {
 	spec cluster.Spec
 	cell cluster.CellID
+	// homes counts the cells that shards belong in.
+	homes int
 	// shards are in no order. Each knows its index.
 	shards []*shard
 	byID   map[cluster.ShardID]*shard
 	// known counts those that have a configuration.
 	known int
+	// lodgers are the shards that belong here, and are in other cells.
+	lodgers map[cluster.ShardID]lodger
+}
+
+type lodger struct {
+	wire.Holding
+	cell cluster.CellID
+	// round is that cell's count of tidings when it last claimed the shard.
+	round int
 }
 
 func newCatalog(spec cluster.Spec, cell cluster.CellID) catalog {
-	c := catalog{spec: spec, cell: cell, byID: map[cluster.ShardID]*shard{}}
-	for id := cluster.ShardID(cell); uint32(id) < spec.Shards; id += cluster.ShardID(spec.Cells) {
-		c.add(id)
-	}
-	return c
+	return catalog{spec: spec, cell: cell, byID: map[cluster.ShardID]*shard{}, lodgers: map[cluster.ShardID]lodger{}}
 }
 
 // shard returns nil for one that is not in the catalog.
 func (c *catalog) shard(id cluster.ShardID) *shard { return c.byID[id] }
 
+// grown reports whether shards may be outside the cells that they were founded in.
+func (c *catalog) grown() bool { return c.homes > int(c.spec.Cells) }
+
+func (c *catalog) homeOf(id cluster.ShardID) cluster.CellID { return c.spec.HomeOf(id, c.homes) }
+
 func (c *catalog) add(id cluster.ShardID) *shard {
 	s := &shard{id: id, index: uint(len(c.shards))}
 	c.shards, c.byID[id] = append(c.shards, s), s
+	c.locate(s, 0)
 	return s
 }
 
-// expect returns a shard that is known to exist, unless it belongs in another cell.
-func (c *catalog) expect(id cluster.ShardID) *shard {
-	if s := c.byID[id]; s != nil || id >= cluster.MaxShards || c.spec.HomeOf(id, 0) != c.cell {
+func (c *catalog) locate(s *shard, depth cluster.Depth) {
+	s.home, s.childHomes = c.homeOf(s.id), nil
+	for child := range c.spec.Children(s.id, 0, depth) {
+		if home := c.homeOf(child); home != s.home {
+			s.childHomes = append(s.childHomes, home)
+		}
+	}
+}
+
+// expect returns a shard that is known to exist, unless another planner answers for it.
+func expect(p *Planner, id cluster.ShardID) *shard {
+	s := p.byID[id]
+	if _, lodges := p.lodgers[id]; s == nil && !lodges && id < cluster.MaxShards && p.homeOf(id) == p.cell {
+		s = p.add(id)
+		s.ledUntil = p.now
+	}
+	return s
+}
+
+// adopt returns the shard of a leader's report, unless that is malformed, or another cell has later word of it.
+func adopt(p *Planner, r *wire.ShardReport) *shard {
+	s := p.byID[r.Shard]
+	switch {
+	case !p.spec.Valid(r.Shard, r.Config.Depth):
+		return nil
+	case s != nil || r.Config.Validate() != nil:
 		return s
 	}
-	return c.add(id)
+	latest := wire.Holding{Shard: r.Shard, Version: r.Config.Version, Term: r.Term}
+	if was, lodged := p.lodgers[r.Shard]; lodged && latest.Before(was.Holding) {
+		return nil
+	} else if lodged {
+		delete(p.lodgers, r.Shard)
+		p.Neighbours.rule(was.cell, &wire.Ruling{Moved: []wire.Holding{latest}})
+	}
+	return p.add(r.Shard)
+}
+
+// setHomes takes the number of cells that shards belong in, which only rises.
+func setHomes(p *Planner, homes int) {
+	if homes <= p.homes {
+		return
+	}
+	p.homes = homes
+	maps.DeleteFunc(p.lodgers, func(id cluster.ShardID, _ lodger) bool { return p.homeOf(id) != p.cell })
+	for _, s := range slices.Clone(p.shards) {
+		if p.locate(s, s.config.Depth); !s.known() && s.home != p.cell {
+			forget(p, s)
+		}
+	}
+	for id := range cluster.ShardID(p.spec.Shards) {
+		expect(p, id)
+	}
+}
+
+// forget takes a shard out of the catalog and the books. The last one gets its index.
+func forget(p *Planner, s *shard) {
+	p.known -= int(truth(s.known()))
+	p.update(s, func() {
+		s.mark(false)
+		s.nodes, s.leader, s.config, s.order, s.routeVersion = nil, nil, cluster.Config{}, order{}, 0
+	})
+	p.decide(s)
+	last := p.shards[len(p.shards)-1]
+	p.stale.SetTo(s.index, p.stale.Test(last.index)).Clear(last.index)
+	last.mark(false)
+	last.index, p.shards[s.index] = s.index, last
+	last.mark(true)
+	if p.shards = p.shards[:len(p.shards)-1]; p.swept >= len(p.shards) {
+		p.swept = 0
+	}
+	delete(p.byID, s.id)
+}
+
+// mark sets or clears a shard's index in the sets of its machines.
+func (s *shard) mark(on bool) {
+	for _, m := range s.nodes {
+		m.holds.SetTo(s.index, on)
+	}
+	if s.leader != nil {
+		s.leader.leads.SetTo(s.index, on)
+	}
 }
 
 // noteChildren adds those that a report shows a shard to have, before it is taken in.
 // One that has just been born stands as its parent last did, until its own leader reports.
 func noteChildren(p *Planner, parent *shard, r *wire.ShardReport) {
+	p.locate(parent, r.Config.Depth)
 	for id := range p.spec.Children(parent.id, parent.config.Depth, r.Config.Depth) {
-		if p.shard(id) != nil {
+		if _, lodges := p.lodgers[id]; lodges || !parent.known() || p.shard(id) != nil {
+			expect(p, id)
 			continue
 		}
-		child := p.add(id)
-		if !parent.known() {
-			continue
-		}
-		config := parent.config
+		child, config := p.add(id), parent.config
 		config.Depth = p.spec.BornAt(id)
 		p.update(child, func() {
 			p.reconfigure(child, &config)

@@ -55,6 +55,9 @@ func CheckFounders(machines []cluster.Machine) error {
 	return nil
 }
 
+// levelShare is the small chance that a cell keeps though it is not short, for bursts beyond the shortfall.
+const levelShare = 0.1
+
 // ChooseCell returns the cell for a new machine. Cells are drawn by how far they
 // are short of its pool and of machines, with its id as the seed, so that a burst
 // of machines that see the same atlas spreads out. A silent cell counts as empty.
@@ -72,8 +75,6 @@ func ChooseCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Machine
 		}
 		tallies[i], most = t, tally{max(most.own, t.own), max(most.all, t.all), max(most.pools, t.pools)}
 	}
-	// A cell that is not short keeps a small chance, for bursts beyond the shortfall.
-	const levelShare = 0.1
 	rnd := rand.New(rand.NewPCG(uint64(m.ID), 0))
 	best, soonest := 0, math.Inf(1)
 	lacks := func(t tally) bool { return t.own == 0 && t.pools < cluster.ReplicationFactor }
@@ -109,7 +110,10 @@ func MayReplace(atlas cluster.Atlas, silent []cluster.CellID, pool cluster.PoolI
 
 // Summary returns the cell's row for the atlas. A brief silence does not change it.
 func (p *Planner) Summary() cluster.CellSummary {
-	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}, Leaderless: p.known == 0}
+	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}, Leaderless: p.known == 0 && len(p.shards) > 0}
+	if summary.Open = p.handover.opens(); p.splits.bytes > 0 || p.handover.full > 0 || p.grown() {
+		summary.Shards = len(p.shards)
+	}
 	// The first contacts must not die together, so each pool has one before any has two.
 	const self, firstOfSpotPool, firstOfPool, staying, other = 0, 1, 2, 3, 4
 	var ranks [other + 1][]cluster.Contact

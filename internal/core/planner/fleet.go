@@ -26,10 +26,10 @@ const (
 // machine is a Machine and the planner's books on it.
 type machine struct {
 	Machine
-	// listed is false for a node that is known only from reports.
-	listed bool
-	group  *group
-	cond   condition
+	// listed is false for a node that is known only from reports, and for a guest, which is of another cell.
+	listed, guest bool
+	group         *group
+	cond          condition
 	// team is the one in which it has a seat, or nil.
 	team *team
 	// joined is when it appeared, or zero if it was here before the planner.
@@ -107,10 +107,10 @@ type group struct {
 type fleet struct {
 	*clock
 	byID map[cluster.NodeID]*machine
-	// machines is in order of id.
-	machines []*machine
-	groups   []*group
-	labels   labels
+	// machines and guests are in order of id.
+	machines, guests []*machine
+	groups           []*group
+	labels           labels
 	// meanWeight, of the willing spot machines, is set by survey.
 	meanWeight float64
 	// teams are none until adopted is set.
@@ -147,8 +147,14 @@ func (p *Planner) SetMachines(table []Machine) {
 		m.listed = false
 	}
 	for i := range table {
-		if row := &table[i]; row.Cell == p.cell {
+		if row := &table[i]; row.Cell == p.cell || row.Guest {
 			p.setMachine(p.fleet.machine(row.ID), row)
+		}
+	}
+	for _, m := range slices.Clone(p.fleet.guests) {
+		if !slices.ContainsFunc(table, func(row Machine) bool { return row.ID == m.ID }) && m.books == (books{load: m.load}) {
+			p.fleet.guests = slices.DeleteFunc(p.fleet.guests, func(other *machine) bool { return other == m })
+			delete(p.fleet.byID, m.ID)
 		}
 	}
 	p.fleet.tabled = true
@@ -169,7 +175,7 @@ func (p *Planner) SetMachines(table []Machine) {
 }
 
 func (p *Planner) setMachine(m *machine, row *Machine) {
-	if m.Pool == "" && m.joined != 0 && !row.OnDemand {
+	if m.Pool == "" && m.joined != 0 && !row.OnDemand && row.Cell == p.cell {
 		p.fleet.awaited = p.fleet.awaited[min(len(p.fleet.awaited), 1):] // it is taken for the replacement of the first
 	}
 	if m.Boot != 0 && m.Boot != row.Boot {
@@ -189,7 +195,8 @@ func (p *Planner) setMachine(m *machine, row *Machine) {
 		m.knownAgainAt = p.now + 2*wire.ReportInterval
 	}
 	m.ailingSince = p.since(m.ailingSince, row.Ailing)
-	m.Machine, m.listed = *row, true
+	m.Machine, m.listed = *row, row.Cell == p.cell
+	p.fleet.lodge(m, !m.listed)
 }
 
 // regroup keeps the groups that there are, since tickets name them.

@@ -79,7 +79,7 @@ func (p *Planner) betterLeader(s *shard) (to *machine) {
 
 // trusted reports whether a machine is well, and has proved that since it joined or last lapsed.
 func (f *fleet) trusted(m *machine) bool {
-	return m.cond == fit && m.FitToLead() && !m.group.waved && (m.joined == 0 || f.now-m.joined >= probation) && f.now >= m.lapsedAt+m.distrust
+	return m.cond == fit && !m.guest && m.FitToLead() && !m.group.waved && (m.joined == 0 || f.now-m.joined >= probation) && f.now >= m.lapsedAt+m.distrust
 }
 
 // noteLapse makes a machine that flaps earn its leaders back ever more slowly.

@@ -71,6 +71,9 @@ func (p *Planner) next(s *shard) step {
 	case !p.informed():
 		return step{}
 	}
+	if move := p.handover.next(s); move.class != none {
+		return move
+	}
 	if to := p.betterLeader(s); to != nil {
 		return step{class: leadership, order: order{action: wire.MoveLeader, to: to}}
 	}
@@ -136,7 +139,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 	case to == nil && s.standbyInTheWay():
 		return step{class: class, order: s.drop(s.lapsed)}
 	case to == nil:
-		return cmp.Or(p.relieve(s), step{class: class, why: whyNoPlace})
+		return cmp.Or(p.handover.refuge(s), p.relieve(s), step{class: class, why: whyNoPlace})
 	case !to.hasRoom(s.claim()):
 		return step{class: class, order: order{to: to}, why: whyNoRoom}
 	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):
@@ -377,5 +380,5 @@ func (s *shard) gapFrom(from *machine, difference int64) float64 {
 
 // mightLeadUntrusted reports whether moving a copy off a machine could hand the lead to one that has not earned it.
 func (f *fleet) mightLeadUntrusted(s *shard, from *machine) bool {
-	return from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !f.trusted(m) })
+	return from == s.leader && slices.ContainsFunc(s.nodes, func(m *machine) bool { return !m.guest && !f.trusted(m) })
 }

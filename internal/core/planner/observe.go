@@ -59,8 +59,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 		ack.WantFull, ack.Seq, m.askedAt = true, r.Seq, p.now
 	}
 	judge := func(stray wire.Stray) {
-		// It is kept while its shard takes no writes, or has no copy that lasts as long: a recovery may need it.
-		if s := p.shard(stray.Shard); s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded && s.lastsAsLongAs(m, p.now) {
+		if mayDelete(p, stray, m) {
 			ack.Removed = append(ack.Removed, stray)
 		}
 	}
@@ -80,6 +79,12 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	return new(ack)
 }
 
+// mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts as long: a recovery may need it.
+func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
+	s := p.shard(stray.Shard)
+	return s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded && s.lastsAsLongAs(on, p.now)
+}
+
 // lastsAsLongAs reports whether a whole copy is on a machine that is taken no sooner than another.
 // One that has only just begun to answer does not count, since its notice may still be on its way.
 func (s *shard) lastsAsLongAs(other *machine, now time.Duration) bool {
@@ -93,14 +98,15 @@ func (s *shard) lastsAsLongAs(other *machine, now time.Duration) bool {
 }
 
 func (p *Planner) observeStray(from *machine, stray wire.Stray) {
-	s := p.expect(stray.Shard)
+	p.shelters.observe(from, stray, p.fleet.machines, p.now)
+	s := expect(p, stray.Shard)
 	if s == nil {
+		p.Neighbours.noteStray(from, stray)
 		return
 	}
 	if s.config.Foreign(stray.Replica) {
 		p.noteKeeper(s, from)
 	}
-	p.shelters.observe(s, from, stray, p.fleet.machines, p.now)
 	if stray.Waits > 0 {
 		s.waitSeen, s.waitEnds = p.now, max(s.waitEnds, p.now+stray.Waits)
 	}
@@ -149,8 +155,8 @@ func (s *shard) setLeader(m *machine) {
 }
 
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
-	s := p.expect(r.Shard)
-	if s == nil || !p.spec.Valid(r.Shard, r.Config.Depth) {
+	s := adopt(p, r)
+	if s == nil {
 		return
 	}
 	if p.noteRival(s, from, r); cmp.Or(cmp.Compare(r.Config.Version, s.config.Version), cmp.Compare(r.Term, s.term)) < 0 {

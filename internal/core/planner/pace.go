@@ -80,12 +80,12 @@ func (p *Planner) setPace() {
 	earned := pace.moves * (p.now - pace.creditAt).Seconds()
 	backlog, links, staying := p.queue.backlog, 0.0, 0.0
 	var doomed []*machine
-	for _, m := range p.fleet.machines {
+	for _, m := range slices.Concat(p.fleet.machines, p.fleet.guests) {
 		backlog += repairsTo(m)
 		switch {
 		case m.Doomed():
 			doomed = append(doomed, m)
-		case m.cond == fit:
+		case m.cond == fit && !m.guest:
 			if staying++; !m.OnDemand {
 				links += m.rate()
 			}

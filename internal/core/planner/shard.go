@@ -16,6 +16,9 @@ const replicaOverhead = 32 << 10
 type shard struct {
 	id    cluster.ShardID
 	index uint
+	// home is the cell that it belongs in, and childHomes are those of its children that differ.
+	home       cluster.CellID
+	childHomes []cluster.CellID
 
 	// resignedAt is when its leader last said that it no longer leads.
 	resignedAt time.Duration

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -16,7 +17,7 @@ const shelterTime = 2 * freeingTime
 
 // shelter is the room that is wanted on a machine for one such shard.
 type shelter struct {
-	shard *shard
+	shard cluster.ShardID
 	// from is the holder that has asked. Another may say that it has a place, which is that holder.
 	from, on *machine
 	claim    claim
@@ -26,8 +27,8 @@ type shelter struct {
 type shelters []shelter
 
 // observe takes a stray's word on whether it has found a place.
-func (list *shelters) observe(s *shard, from *machine, stray wire.Stray, machines []*machine, now time.Duration) {
-	same := func(other shelter) bool { return other.shard == s }
+func (list *shelters) observe(from *machine, stray wire.Stray, machines []*machine, now time.Duration) {
+	same := func(other shelter) bool { return other.shard == stray.Shard }
 	if stray.Homeless == 0 {
 		list.end(func(other shelter) bool { return same(other) && other.from == from })
 		return
@@ -44,7 +45,7 @@ func (list *shelters) observe(s *shard, from *machine, stray wire.Stray, machine
 			return cmp.Or(cmp.Compare(b.horizon(), a.horizon()), cmp.Compare(a.sacrifice(room), b.sacrifice(room)), cmp.Compare(a.wanted, b.wanted))
 		})
 		on.want(room, +1)
-		*list = append(*list, shelter{s, from, on, room, now + shelterTime})
+		*list = append(*list, shelter{stray.Shard, from, on, room, now + shelterTime})
 	}
 }
 

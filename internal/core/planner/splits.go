@@ -75,7 +75,7 @@ func (x *splits) ruledByTag(s *shard) bool {
 
 func (x *splits) tooNarrow(s *shard) bool {
 	p := x.p
-	mean := uint64(max(len(p.shards), len(p.fleet.machines))) * uint64(p.spec.Cells)
+	mean := uint64(max(len(p.shards), len(p.fleet.machines))) * uint64(p.homes)
 	return !p.spec.CanSplit(s.id, s.config.Depth) || uint64(p.spec.Shards)<<s.config.Depth >= narrowest*mean
 }
 

@@ -101,14 +101,14 @@ func (p *Planner) AllServe() bool {
 			return false
 		}
 	}
-	return true
+	return len(p.shards) > 0
 }
 
 // Informed reports whether every machine that answers, and may lead a shard, has reported lately.
 // If not, the planner is new or was held up, or a report is on its way, and a Status
 // would call shards unavailable that serve.
 func (p *Planner) Informed() bool {
-	return !slices.ContainsFunc(p.fleet.machines, func(m *machine) bool {
+	return !p.Neighbours.awaited() && !slices.ContainsFunc(p.fleet.machines, func(m *machine) bool {
 		return !m.silent() && m.cond != dead && !p.fleet.current(m) && (m.leads.Any() || p.known < len(p.shards))
 	})
 }
@@ -120,7 +120,7 @@ func (p *Planner) Status() *wire.CellStatus {
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding
 	var unanchored int64
-	waits, mayBeKept := map[string]int{}, false
+	waits, mayBeKept := map[string]int{}, p.grown()
 	p.fleet.survey()
 	for i := range p.shards {
 		f := p.examine(p.shards[i])
@@ -171,7 +171,7 @@ func (p *Planner) Status() *wire.CellStatus {
 				Replicas: m.replicas, Standbys: m.standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
 				Room: m.roomInAll(), DiskFree: m.diskFree, Received: m.received, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
-			// The books have only the shards that a leader has reported, and none of the copies that are kept for a recovery, or that one never saw.
+			// The books have only the shards that a leader has reported here, and none of the copies that are kept for a recovery, or that one never saw.
 			unbooked := counts.Unavailable+counts.Parked > 0 || (mayBeKept && !m.silent())
 			if row := &status.Machines[len(status.Machines)-1]; unbooked && !m.Gone && !m.Fenced {
 				row.Replicas, row.Bytes = max(row.Replicas, m.held.Replicas), max(row.Bytes, m.held.Bytes)

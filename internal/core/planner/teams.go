@@ -50,7 +50,7 @@ func (t *team) hold(m *machine, weight int64) {
 // trio returns the first three spot machines among the voters.
 func (s *shard) trio() (trio []*machine) {
 	for i, m := range s.nodes {
-		if s.votes(i) && !m.OnDemand && len(trio) < teamSize {
+		if s.votes(i) && !m.OnDemand && !m.guest && len(trio) < teamSize {
 			trio = append(trio, m)
 		}
 	}

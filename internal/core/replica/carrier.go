@@ -51,7 +51,7 @@ func (c *carriage) needless(r *Replica, refused []cluster.NodeID) (nodes []clust
 			}
 		}
 	}
-	for _, p := range r.host.Roster.Peers() {
+	for _, p := range r.host.Roster.Known() {
 		last := members
 		if r.state.Config.On(p.ID) != nil {
 			last = voters
@@ -88,7 +88,7 @@ func askStrangers(r *Replica) {
 	if r.now()-r.election.since < strayAfter || !awaitsLastCopy(r) {
 		return
 	}
-	strangers := slices.DeleteFunc(slices.Clone(h.Roster.Peers()), func(p *roster.Peer) bool {
+	strangers := slices.DeleteFunc(slices.Clone(h.Roster.Known()), func(p *roster.Peer) bool {
 		return p.Silent() || !p.Doomed() || r.state.Config.On(p.ID) != nil
 	})
 	h.Rand.Shuffle(len(strangers), func(i, j int) { strangers[i], strangers[j] = strangers[j], strangers[i] })
@@ -173,7 +173,7 @@ func (c *carriage) end(r *Replica, led bool) wire.LogEnd {
 func mayCarry(l *leader, i int) bool {
 	c := l.config()
 	return c.Members[i].Retired && len(c.Members) < cluster.MaxMembers && l.followers[i].present() && imperilled(l.r) &&
-		!slices.ContainsFunc(l.r.host.Roster.Peers(), keeps)
+		!slices.ContainsFunc(l.r.host.Roster.Known(), keeps)
 }
 
 // carried reports whether a leader must leave its log as it is, and the salvaged copies where they are.

@@ -104,5 +104,5 @@ func (q *queue) yieldsLink(bytes int) bool {
 
 // underNotice reports whether a doomed machine of the cell still answers. Any shard may fill a link that its moves need.
 func (h *Host) underNotice() bool {
-	return slices.ContainsFunc(h.Roster.Peers(), func(p *roster.Peer) bool { return p.Doomed() && !p.Silent() })
+	return slices.ContainsFunc(h.Roster.Known(), func(p *roster.Peer) bool { return p.Doomed() && !p.Silent() })
 }

@@ -58,7 +58,7 @@ func (p *parkingLine) plan(h *Host) {
 		return
 	}
 	p.waiting, p.due, p.next = nil, nil, h.now
-	if slices.ContainsFunc(h.Roster.Peers(), func(peer *roster.Peer) bool { return !peer.Silent() && peer.Doomed() }) {
+	if slices.ContainsFunc(h.Roster.Known(), func(peer *roster.Peer) bool { return !peer.Silent() && peer.Doomed() }) {
 		for _, r := range h.ordered {
 			if r.leader != nil {
 				p.add(r.leader)

@@ -142,7 +142,7 @@ func abandoned(r *Replica) bool {
 // heirs returns the best few of the machines that last beyond a time, in order. All of
 // a shard's survivors choose the same, which then fetch only the latest of their copies.
 func (s *salvage) heirs(table *roster.Roster, shard cluster.ShardID, c *cluster.Config, beyond cluster.Millis, most int) (chosen []*roster.Peer) {
-	rest := slices.DeleteFunc(slices.Clone(table.Peers()), func(p *roster.Peer) bool {
+	rest := slices.DeleteFunc(slices.Clone(table.Known()), func(p *roster.Peer) bool {
 		return p == table.Self() || p.Silent() || p.Horizon() <= beyond || slices.Contains(s.refused, p.ID)
 	})
 	apart := func(p *roster.Peer) uint64 {

@@ -105,7 +105,7 @@ func (s *survivors) timeLeft(h *Host) time.Duration { return max(s.due.Sub(h.tim
 // or no machine. One that is on its way may never end, so it does not make up for them.
 func (s *survivors) missed(h *Host) bool {
 	lasts := func(p *roster.Peer) bool { return !p.Silent() && p.Horizon() > s.due.Add(parkAhead) }
-	return s.away && s.following == 0 && (s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Peers(), lasts))
+	return s.away && s.following == 0 && (s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Known(), lasts))
 }
 
 // keptUpTo returns how much of the saved log may be answered.

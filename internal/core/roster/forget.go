@@ -71,6 +71,7 @@ func (r *Roster) Forget(served bool) {
 			gone--
 		}
 		delete(r.byID, p.ID)
+		r.known = slices.DeleteFunc(r.known, func(other *Peer) bool { return other == p })
 		clear(r.past) // only a whole list tells a gateway to forget it too
 		return true
 	})

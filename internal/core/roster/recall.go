@@ -10,7 +10,7 @@ const recallGap, recallBurst = 200 * time.Millisecond, 8
 func (r *Roster) recall() {
 	for {
 		var first *Peer
-		for _, p := range r.peers {
+		for _, p := range r.known {
 			if p.Silent() && !p.Fenced && (first == nil || p.probe.nextPing < first.probe.nextPing) {
 				first = p
 			}

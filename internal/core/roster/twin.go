@@ -1,8 +1,6 @@
 package roster
 
 import (
-	"slices"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
@@ -60,11 +58,15 @@ func (r *Roster) Moved() (contacts []cluster.Contact) {
 	return contacts
 }
 
-// ToStore returns the table for a later process to Merge. This node's last other address comes first, in a
+// ToStore returns the table and the guests for a later process to Admit. This node's last other address comes first, in a
 // record without a version, which changes nothing else. A twin would otherwise forget its original at a restart.
 func (r *Roster) ToStore() []cluster.Machine {
-	if r.self.otherAddr == "" {
-		return r.Machines()
+	var list []cluster.Machine
+	if r.self.otherAddr != "" {
+		list = append(list, cluster.Machine{ID: r.self.ID, Cell: r.self.Cell, Addr: r.self.otherAddr})
 	}
-	return slices.Insert(r.Machines(), 0, cluster.Machine{ID: r.self.ID, Cell: r.self.Cell, Addr: r.self.otherAddr})
+	for _, p := range r.known {
+		list = append(list, p.Machine)
+	}
+	return list
 }

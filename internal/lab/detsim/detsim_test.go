@@ -69,7 +69,7 @@ var hazards = []string{
 	healedUnderLoad, successorsLagged, copyOutlivedLog, idleFailover, idleEvacuation, leaderDiskHung, retryAtNewLeader,
 	loneVoterRolledBack, staleWitness, lastCopyRolledBack, expiryBeforeSetback, sidesGaveUp, poolAndOneLost, lastingCut,
 	badBlockRead, badBlockReplaced, badBlockMended, patchLacking, mendOverWrites, largeValueCarried, servedByDetour, disksFilled, garbageMade,
-	onDemandReplaced, addressesSwapped,
+	onDemandReplaced, addressesSwapped, straddles, handedOver,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew, fastVotersCutOff,
 	standbyPromoted, standbyBuilt, standbysToggled, standbyLost, standbyCalledEarly, standbyPromotedAgain, standbyBesideParking, laggardOrdered,
 	orphanedPrepare, rescueOwed, lastCopyOwed, rolledOut, hintedFleet, distantNotice, tightDisks,

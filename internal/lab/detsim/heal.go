@@ -41,7 +41,7 @@ func (w *world) awaitHealth(phase string, limit time.Duration) {
 	if !w.await(limit, func() bool {
 		w.pass(100 * time.Millisecond)
 		w.cancelDrains()
-		if w.spec.Cells > 1 && w.now > supplied+10*time.Second {
+		if w.cells() > 1 && w.now > supplied+10*time.Second {
 			w.supplyMissingPools()
 			supplied = w.now
 		}
@@ -70,7 +70,7 @@ func (w *world) inCell(cell cluster.CellID) []*machine {
 
 // supplyMissingPools adds machines for a cell whose replacements went to another.
 func (w *world) supplyMissingPools() {
-	for cell := range cluster.CellID(w.spec.Cells) {
+	for cell := range w.cells() {
 		for pool := range w.setup.pools {
 			facts := spotMachine(pool)
 			if !slices.ContainsFunc(w.inCell(cell), func(m *machine) bool { return m.facts.Pool == facts.Pool }) {
@@ -133,7 +133,7 @@ func (w *world) trueProblem() problem {
 // reportedProblem asks the planners, as the status command does.
 func (w *world) reportedProblem() problem {
 	total := 0
-	for cell := range cluster.CellID(w.spec.Cells) {
+	for cell := range w.cells() {
 		status, p := w.askStatus(cell)
 		if status == nil {
 			return p

@@ -71,7 +71,7 @@ func (w *world) recoverAndLoseTheCopy(shard cluster.ShardID) {
 		return
 	}
 	var found entryID
-	for _, repair := range w.planRecovery(w.owners.CellOf(shard)) {
+	for _, repair := range w.planRecovery(w.cellOf(shard)) {
 		if repair.Shard() == shard {
 			found = entryID{repair.Rebuild.Replica.LastIndex, repair.Rebuild.Replica.LastTerm}
 		}
@@ -107,7 +107,7 @@ func (w *world) recoverAndLoseAll(shard cluster.ShardID) {
 
 // loseForGood destroys some machines and waits for the operator, unless that would empty a shard's cell.
 func (w *world) loseForGood(shard cluster.ShardID, lost ...*machine) bool {
-	if len(w.inCell(w.owners.CellOf(shard))) <= len(lost) {
+	if len(w.inCell(w.cellOf(shard))) <= len(lost) {
 		return false
 	}
 	for _, m := range lost {
@@ -120,7 +120,7 @@ func (w *world) loseForGood(shard cluster.ShardID, lost ...*machine) bool {
 }
 
 func (w *world) recoverCells() {
-	for cell := range cluster.CellID(w.spec.Cells) {
+	for cell := range w.cells() {
 		// A cell that lost every machine has none to rebuild on until a new one joins it.
 		for tries := 6; tries > 0 && !w.await(10*time.Second, func() bool { return len(w.inCell(cell)) > 0 }); tries-- {
 			w.supplyMissingPools()
@@ -131,11 +131,13 @@ func (w *world) recoverCells() {
 			absent = append(absent, repair.Absent...)
 		}
 		if len(absent) > 0 {
-			for _, m := range w.inCell(cell) {
+			for _, m := range w.around(cell) {
 				w.order(m, &wire.Fence{Nodes: absent})
 			}
 		}
-		w.rebuildAll(cell)
+		if w.rebuildAll(cell); w.grown() { // that was all of them
+			return
+		}
 	}
 }
 
@@ -176,11 +178,14 @@ func (w *world) verifyCopies(repairs []admin.Repair) {
 // planRecovery inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
 func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 	shards := admin.Scope{Spec: w.spec, Roots: w.spec.Map().ShardsIn(cell)}
+	if w.grown() {
+		shards.Roots = w.shards()[:w.spec.Shards]
+	}
 	inspect := func(m *machine) admin.Survivor {
 		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, shards.Question())}
 	}
 	var survivors, twins []admin.Survivor
-	for _, m := range w.inCell(cell) {
+	for _, m := range w.around(cell) {
 		// The command has one address for each node, and learns of a twin only from the survivors.
 		if m != w.homes[m.id] && m.twinned() && m.twin.up() {
 			continue

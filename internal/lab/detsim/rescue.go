@@ -48,7 +48,7 @@ type rescue struct {
 func (w *world) watchRescues() {
 	r := &w.rescue
 	*r = rescue{
-		watching: w.spec.Cells == 1,
+		watching: w.staysOneCell(),
 		serve:    duty{promisedPools, map[time.Duration]string{}, rescueOwed},
 		survive:  duty{1, map[time.Duration]string{}, lastCopyOwed},
 	}

@@ -72,7 +72,7 @@ func (s *stage) fillDisks() {
 	}
 	s.shrinkDisks(small)
 	saved := s.overfill(func(m *machine) bool { return m.free() < diskReserve/8 })
-	if s.spec.Cells == 1 && s.chance(0.5) { // or they might join another cell
+	if s.staysOneCell() && s.chance(0.5) { // or they might join another cell
 		s.addEmptyMachines()
 		s.mustGrow("writes stay refused after empty machines joined", healTime)
 	}

@@ -73,7 +73,7 @@ func (w *world) toggleStandbys(m *machine) {
 // setStandbys has every cell's planner take the command.
 func (w *world) setStandbys(on bool) {
 	w.note("standbys", "%t", on)
-	for cell := range cluster.CellID(w.spec.Cells) {
+	for cell := range w.cells() {
 		if !w.await(10*time.Second, func() bool {
 			d := insist[*wire.Description](w, pick(w, w.inCell(cell)...), &wire.Describe{})
 			if w.homes[d.Planner] == nil {
@@ -149,7 +149,7 @@ func (w *world) standbyProblem() problem {
 		ready++
 	}
 	reported := 0
-	for cell := range cluster.CellID(w.spec.Cells) {
+	for cell := range w.cells() {
 		status, p := w.askStatus(cell)
 		if status == nil {
 			return p
@@ -169,7 +169,7 @@ func (w *world) votesInPool(shard cluster.ShardID, pool cluster.PoolID) bool {
 // hasRoomForStandby reports whether a shard's cell has a spot machine in a pool without any of its voters.
 // One that holds twice the mean takes no standby.
 func (w *world) hasRoomForStandby(shard cluster.ShardID) bool {
-	spot, replicas := slices.DeleteFunc(w.inCell(w.owners.CellOf(shard)), func(m *machine) bool { return m.facts.OnDemand }), 0
+	spot, replicas := slices.DeleteFunc(w.inCell(w.cellOf(shard)), func(m *machine) bool { return m.facts.OnDemand }), 0
 	for _, m := range spot {
 		replicas += len(m.replicas)
 	}

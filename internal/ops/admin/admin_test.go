@@ -105,7 +105,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		f.commands = append(f.commands, self.Name+" rebuilds")
 		return &wire.Done{Shard: q.Replica.Shard}
 	}
-	return &wire.Description{Spec: f.spec, Self: *self, Planner: planner, Machines: cell, Atlas: atlas}
+	return &wire.Description{Spec: f.spec, Self: *self, Planner: planner, Machines: cell, Atlas: atlas[:min(f.spec.Cells, 2)]}
 }
 
 func (f *fleet) change(edit func()) {

@@ -25,20 +25,20 @@ func TestStatusAdvises(t *testing.T) {
 		"so 2 or more hold nothing":         {Planner: 1, Shards: one, Machines: inZones("a", "b", "c", "a", "b", "c", "a")},
 		"in one zone, a, so":                {Planner: 1, Shards: one, Machines: inZones("a", "a", "a", "a", "a")},
 	} {
-		status := merge(cluster.Spec{Shards: 1, Cells: 1}, cluster.Spec{Shards: 1, Cells: 1}.Map(), []*wire.CellStatus{cell})
+		status := merge(cluster.Spec{Shards: 1, Cells: 1}, nil, []*wire.CellStatus{cell})
 		var text strings.Builder
 		if err := status.WriteText(&text); err != nil || len(status.Advice) != 1 || !strings.Contains(text.String(), want) || !strings.Contains(text.String(), "`spotkv ") {
 			t.Errorf("want %q and a command, got %q, %v", want, text.String(), err)
 		}
 	}
-	if status := merge(cluster.Spec{Shards: 1, Cells: 1}, cluster.Spec{Shards: 1, Cells: 1}.Map(), []*wire.CellStatus{{Planner: 1, Shards: one, Machines: inZones("a", "b", "c", "a", "b")}}); status.Advice != nil {
+	if status := merge(cluster.Spec{Shards: 1, Cells: 1}, nil, []*wire.CellStatus{{Planner: 1, Shards: one, Machines: inZones("a", "b", "c", "a", "b")}}); status.Advice != nil {
 		t.Errorf("with nothing wrong: %q", status.Advice)
 	}
 }
 
 func TestIdsInTheJSONNameTheirMachine(t *testing.T) {
 	m := cluster.Machine{ID: 0xfedcba9876543211}
-	encoded, err := json.Marshal(merge(cluster.Spec{Shards: 1, Cells: 1}, cluster.Spec{Shards: 1, Cells: 1}.Map(), []*wire.CellStatus{{Machines: []wire.MachineStatus{{Machine: m}}}}))
+	encoded, err := json.Marshal(merge(cluster.Spec{Shards: 1, Cells: 1}, nil, []*wire.CellStatus{{Machines: []wire.MachineStatus{{Machine: m}}}}))
 	var loose struct{ Machines []map[string]any } // rounds numbers, as JavaScript does
 	if err != nil || json.Unmarshal(encoded, &loose) != nil || !strings.Contains(string(encoded), `"id":18364758544493064721`) {
 		t.Fatalf("%s, %v", encoded, err)

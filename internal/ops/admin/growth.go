@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
 )
 
 // A cluster is founded with firstShards, or shardsPerFounder for each machine if that is more.
@@ -56,4 +58,23 @@ func (s *Status) GrowthText() string {
 		cells = fmt.Sprintf("a cell is added once each has %d machines", s.Growth.CellMachines)
 	}
 	return shards + ", and " + cells
+}
+
+// shardsIn returns how many a cell last said that it had, or else its roots.
+func shardsIn(spec cluster.Spec, atlas cluster.Atlas, cell int) int {
+	founded := int(spec.Cells)
+	if cell < len(atlas) && (atlas[cell].Shards > 0 || len(atlas) > founded) {
+		return atlas[cell].Shards
+	}
+	return (int(spec.Shards) - cell + founded - 1) / founded
+}
+
+func (s *Status) adviseOnGrowth(atlas cluster.Atlas) (advice []string) {
+	if last := len(s.Cells) - 1; last < len(atlas) && last >= atlas.Homes(s.Spec) {
+		advice = append(advice, fmt.Sprintf("Cell %d is new. It takes shards once it has %d spot machines, in five pools.", last, planner.Opening(s.Growth.CellMachines)))
+	}
+	if slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool { return row.Apart }) {
+		advice = append(advice, "The cells' running times differ, as after an outage that one could not measure. While they do, no cell is added and no shard changes its cell.")
+	}
+	return advice
 }

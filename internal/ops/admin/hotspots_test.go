@@ -13,7 +13,7 @@ func TestKeysOfAllCellsAreRankedAndStayText(t *testing.T) {
 	key := func(name string, figure int64) wire.KeyFigure {
 		return wire.KeyFigure{Key: wire.Key{Name: codec.Opaque(name), Cut: name == "long"}, Figure: figure}
 	}
-	status := merge(cluster.Spec{Shards: 3, Cells: 3}, cluster.Spec{Shards: 3, Cells: 3}.Map(), []*wire.CellStatus{
+	status := merge(cluster.Spec{Shards: 3, Cells: 3}, nil, []*wire.CellStatus{
 		{Hotspots: wire.Hotspots{Hottest: []wire.KeyFigure{key("café", 9), key("a\x1b[2J\n", 7), key(`"q"`, 5), key("long", 3)}}},
 		nil,
 		{Hotspots: wire.Hotspots{Hottest: []wire.KeyFigure{key("\x9b\xff", 8), key("", 6), key("b ", 4)}}},

@@ -13,7 +13,7 @@ import (
 func TestNoPoolIsToShrinkInAnOutageAndNoneIsNameless(t *testing.T) {
 	machines := slices.Repeat([]wire.MachineStatus{{Machine: cluster.Machine{Pool: "a"}}}, 4)
 	machines = append(machines, wire.MachineStatus{Machine: cluster.Machine{Gone: true, Fenced: true}})
-	status := merge(oneCell, oneCell.Map(), []*wire.CellStatus{{Planner: 1, Unknown: 1, Machines: machines}})
+	status := merge(oneCell, nil, []*wire.CellStatus{{Planner: 1, Unknown: 1, Machines: machines}})
 	if pools := status.SumPools(Sizing{Fill: 0.7, Ops: 3000}); len(pools) != 1 || pools[0].Wanted != 4 {
 		t.Errorf("got %+v", pools)
 	}

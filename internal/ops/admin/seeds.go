@@ -128,7 +128,7 @@ func (c *Client) hear(ctx context.Context, s *session, wait patience) (hearing, 
 		asked = min(4*asked, len(known))
 	}, func(_ cluster.NodeID, reply wire.Control) bool {
 		d, ok := reply.(*wire.Description)
-		if ok && d.Spec.Validate() == nil && d.Self.Cell < cluster.CellID(d.Spec.Cells) && !d.Self.Fenced {
+		if ok && d.Spec.Validate() == nil && int(d.Self.Cell) < max(int(d.Spec.Cells), len(d.Atlas)) && !d.Self.Fenced {
 			heard.add(d)
 			firstAt = cmp.Or(firstAt, time.Now())
 		}

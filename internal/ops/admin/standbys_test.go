@@ -41,7 +41,7 @@ func TestStatusSaysWhyStandbysAreMissing(t *testing.T) {
 	} {
 		cell := sixPools()
 		c.change(cell)
-		status := merge(cluster.Spec{Shards: 10, Cells: 1}, cluster.Spec{Shards: 10, Cells: 1}.Map(), []*wire.CellStatus{cell})
+		status := merge(cluster.Spec{Shards: 10, Cells: 1}, nil, []*wire.CellStatus{cell})
 		var text strings.Builder
 		if err := status.WriteText(&text); err != nil || status.StandbysOn != c.on || status.StandbysWanted != c.wanted || !strings.Contains(text.String(), c.text) {
 			t.Errorf("%s: got %+v, %v:\n%s", name, status.StandbyOutlook, err, text.String())
@@ -52,7 +52,7 @@ func TestStatusSaysWhyStandbysAreMissing(t *testing.T) {
 func TestStandbysAreWantedCellByCell(t *testing.T) {
 	off := sixPools()
 	off.NoStandbys = true
-	got := merge(cluster.Spec{Shards: 30, Cells: 3}, cluster.Spec{Shards: 30, Cells: 3}.Map(), []*wire.CellStatus{sixPools(), off, nil}).StandbyOutlook
+	got := merge(cluster.Spec{Shards: 30, Cells: 3}, nil, []*wire.CellStatus{sixPools(), off, nil}).StandbyOutlook
 	if !got.StandbysOn || got.StandbysWanted != 10 || !strings.HasPrefix(got.StandbysNote, "in cell 1 they are off") {
 		t.Errorf("got %+v", got)
 	}

@@ -65,6 +65,8 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 	}
 	defer v.close()
 	answers, answered := make([]*wire.CellStatus, len(v.cells)), make([]time.Time, len(v.cells))
+	atlas := v.seeds[0].Atlas
+	homes := max(atlas.Homes(v.spec), int(v.spec.Cells))
 	heard := map[cluster.CellID]bool{}
 	round, began, relayed := 0, time.Now(), make([]bool, len(v.cells))
 	err = v.converse(ctx, c.timeout, quickResend, func() {
@@ -72,7 +74,7 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 		if round++; round > 1 && round%(1+len(v.cells)/4) != 0 {
 			return
 		}
-		for cell := range cluster.CellID(v.spec.Cells) {
+		for cell := range cluster.CellID(len(v.cells)) {
 			// An answer must not grow stale while another cell is awaited.
 			if time.Since(answered[cell]) > slowResend {
 				v.askCell(cell, &wire.StatusQuery{Relay: answers[cell] == nil && time.Since(began) > c.timeout/3})
@@ -92,26 +94,29 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 				answers[reply.Cell], answered[reply.Cell] = reply, time.Now()
 			}
 		}
-		return !slices.Contains(answers, nil)
+		return !slices.Contains(answers, nil) || (!slices.Contains(answers[:homes], nil) && time.Since(began) > slowResend)
 	})
 	if err != nil && !errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
 	c.rememberPlanners(answers)
-	status := merge(v.spec, v.owners, answers, slices.Collect(maps.Keys(heard))...)
-	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice, status.adviseOnUpgrade(v.seeds[0].Atlas.RequiredFormat()))
+	if len(answers) > homes && answers[homes] == nil { // it never had a shard
+		answers = answers[:homes]
+	}
+	status := merge(v.spec, atlas, answers, slices.Collect(maps.Keys(heard))...)
+	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice, status.adviseOnUpgrade(atlas.RequiredFormat()), status.adviseOnGrowth(atlas))
 	return status, nil
 }
 
 // merge sums the planners' answers. Heard are the cells of which any other machine has answered.
-func merge(spec cluster.Spec, owners cluster.Map, cells []*wire.CellStatus, heard ...cluster.CellID) *Status {
+func merge(spec cluster.Spec, atlas cluster.Atlas, cells []*wire.CellStatus, heard ...cluster.CellID) *Status {
 	status := &Status{Spec: spec, Directory: "healthy", Machines: []wire.MachineStatus{}}
 	for i, cell := range cells {
 		var outlook StandbyOutlook
 		if cell != nil {
 			outlook, status.Growth = outlookOf(cell), cell.Growth
 		} else {
-			n := len(owners.ShardsIn(cluster.CellID(i)))
+			n := shardsIn(spec, atlas, i)
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}

@@ -1,0 +1,63 @@
+package wire
+
+import "github.com/spotkv/spotkv/internal/base/cluster"
+
+// These messages are sent only once a cell has been added, which needs Format6.
+
+// GuestQuery asks any node for the records of some machines. Guests answers it, if the node has any of them.
+type GuestQuery struct{ Nodes []cluster.NodeID }
+
+// Guests has records that the receiver is to keep whichever cell they are of.
+type Guests struct{ List []cluster.Machine }
+
+// Tidings are what each planner tells each other, again and again. Any other node passes them to its planner.
+type Tidings struct {
+	From cluster.Contact
+	Cell cluster.CellID
+	// Homes is how many cells the sender knows to take shards.
+	Homes int
+	// Time is its running time.
+	Time cluster.Millis
+	// Ask means that it has not heard from the receiver, which is to answer with tidings at once.
+	Ask bool `cbor:",omitempty"`
+	// Held are the shards in its cell that belong in the receiver's, or have a child that does.
+	// Partial means that it is too new to know them all.
+	Held    []Holding `cbor:",omitempty"`
+	Partial bool      `cbor:",omitempty"`
+	// Strays are those in its cell of shards that it does not have.
+	Strays []StrayOn `cbor:",omitempty"`
+	// Fit means that its cell has the pools for a shard's voters.
+	Fit bool `cbor:",omitempty"`
+	// Offers are machines that would each take the first copy of one shard. Weight is what its mean spot
+	// machine holds, or zero if the cell is full-grown. A cell whose machines hold less keeps its shards.
+	Offers []cluster.Machine `cbor:",omitempty"`
+	Weight float64           `cbor:",omitempty"`
+}
+
+// Holding is a shard as a planner last heard of it.
+type Holding struct {
+	_             struct{} `cbor:",toarray"`
+	Shard         cluster.ShardID
+	Depth         cluster.Depth
+	Version, Term uint64
+}
+
+// Before reports whether another word of the shard is the later.
+func (h Holding) Before(other Holding) bool {
+	return h.Version < other.Version || (h.Version == other.Version && h.Term < other.Term)
+}
+
+// StrayOn is a Stray with its machine, and that machine's deadline.
+type StrayOn struct {
+	Stray    Stray
+	Node     cluster.NodeID
+	Deadline cluster.Millis `cbor:",omitempty"`
+}
+
+// Ruling answers Tidings, if there is something to say.
+type Ruling struct {
+	// Moved are the latest word of those Held shards that have since been led in another cell.
+	Moved []Holding `cbor:",omitempty"`
+	// Removed are the Strays that may be deleted.
+	Removed []StrayOn `cbor:",omitempty"`
+}

@@ -1,0 +1,224 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Once a cell has been added, the planners exchange tidings. They are repeated whole, so a lost one or a new planner costs only time.
+
+const (
+	tidingsEvery = time.Second
+	// tidingsFor is how long a cell counts as fit on its word.
+	tidingsFor = 3 * tidingsEvery
+	// timesAgreeWithin is by how much a cell's running time may seem to differ, for it to be given shards.
+	timesAgreeWithin = 250 * time.Millisecond
+	// mostStrays bounds those in one message. Their machines go on reporting them.
+	mostStrays = 256
+)
+
+// Letter is a message for another cell's planner. To is where that was last heard from, or zero if that is long ago.
+type Letter struct {
+	Cell    cluster.CellID
+	To      cluster.Contact
+	Message wire.Control
+}
+
+// neighbour is what a planner knows of another.
+type neighbour struct {
+	contact cluster.Contact
+	heardAt time.Duration
+	// rounds counts its tidings. Homes and fit are as in the last.
+	rounds, homes int
+	fit           bool
+}
+
+// neighbours is a planner's dealings with the others.
+type neighbours struct {
+	p     *Planner
+	cells [cluster.MaxCells]neighbour
+	// due is the time of the next tidings, and told the count of homes in the last.
+	due  time.Duration
+	told int
+	// strays have been reported since the last tidings, and are of no shard here.
+	strays []wire.StrayOn
+	out    []Letter
+}
+
+// Letters returns those to send after a Plan or after Hear.
+func (n *neighbours) Letters() []Letter {
+	p := n.p
+	if p.grown() && int(p.cell) < p.homes && (p.now >= n.due || n.told < p.homes) {
+		n.due, n.told = p.now+tidingsEvery, p.homes
+		for cell := range cluster.CellID(p.homes) {
+			if cell != p.cell {
+				n.tell(cell, n.cells[cell].homes < p.homes)
+			}
+		}
+		n.strays = nil
+	}
+	out := n.out
+	n.out = nil
+	return out
+}
+
+func (s *shard) holding() wire.Holding {
+	return wire.Holding{Shard: s.id, Depth: s.config.Depth, Version: s.config.Version, Term: s.term}
+}
+
+func (n *neighbours) tell(cell cluster.CellID, ask bool) {
+	p := n.p
+	t := &wire.Tidings{
+		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed,
+		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit,
+	}
+	for _, s := range p.shards {
+		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
+			t.Held = append(t.Held, s.holding())
+		}
+	}
+	p.handover.offer(t, n.heard(cell) && !n.takes(cell))
+	n.post(cell, t)
+}
+
+func (n *neighbours) post(cell cluster.CellID, message wire.Control) {
+	letter := Letter{Cell: cell, Message: message}
+	if n.heard(cell) {
+		letter.To = n.cells[cell].contact
+	}
+	n.out = append(n.out, letter)
+}
+
+func (n *neighbours) rule(cell cluster.CellID, ruling *wire.Ruling) {
+	if len(ruling.Moved)+len(ruling.Removed) > 0 {
+		n.post(cell, ruling)
+	}
+}
+
+func (n *neighbours) heard(cell cluster.CellID) bool {
+	return int(cell) < n.p.homes && n.cells[cell].heardAt != 0 && n.p.now-n.cells[cell].heardAt < tidingsFor
+}
+
+// takes reports whether a cell, which may be this one, can give a shard all its voters.
+func (n *neighbours) takes(cell cluster.CellID) bool {
+	if cell == n.p.cell {
+		return n.p.handover.fit
+	}
+	return n.heard(cell) && n.cells[cell].fit
+}
+
+// awaited reports whether a cell that has yet to speak may have the shards that are unknown here.
+func (n *neighbours) awaited() bool {
+	p := n.p
+	for cell := range cluster.CellID(p.homes) {
+		if p.grown() && p.known < len(p.shards) && cell != p.cell && n.cells[cell].homes < p.homes {
+			return true
+		}
+	}
+	return false
+}
+
+// Hear takes another planner's tidings.
+func (n *neighbours) Hear(t *wire.Tidings) {
+	p := n.p
+	if t.Cell == p.cell || int(t.Cell) >= t.Homes || t.Homes > cluster.MaxCells {
+		return
+	}
+	setHomes(p, t.Homes)
+	from, ruling := &n.cells[t.Cell], &wire.Ruling{}
+	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit && t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
+	for _, held := range t.Held {
+		if latest := n.claim(t.Cell, held); held.Before(latest) {
+			ruling.Moved = append(ruling.Moved, latest)
+		}
+	}
+	if !t.Partial {
+		n.withdraw(t.Cell)
+	}
+	for _, held := range t.Held {
+		for child := range p.spec.Children(held.Shard, 0, held.Depth) {
+			expect(p, child)
+		}
+	}
+	for _, stray := range t.Strays {
+		on := machine{Machine: Machine{Machine: cluster.Machine{Deadline: stray.Deadline}}}
+		if mayDelete(p, stray.Stray, &on) {
+			ruling.Removed = append(ruling.Removed, stray)
+		}
+	}
+	if n.rule(t.Cell, ruling); t.Ask {
+		n.tell(t.Cell, false)
+	}
+	p.handover.export(t)
+}
+
+// claim takes a cell's word that it has a shard, and returns the latest word of that. The shard's home judges between cells.
+func (n *neighbours) claim(cell cluster.CellID, held wire.Holding) (latest wire.Holding) {
+	p := n.p
+	s := p.shard(held.Shard)
+	was, lodged := p.lodgers[held.Shard]
+	switch {
+	case s != nil && held.Before(s.holding()):
+		return s.holding()
+	case !lodged && p.homeOf(held.Shard) != p.cell:
+		return held
+	case lodged && was.cell != cell && held.Before(was.Holding):
+		return was.Holding
+	case s != nil:
+		forget(p, s)
+	}
+	p.lodgers[held.Shard] = lodger{held, cell, n.cells[cell].rounds}
+	return held
+}
+
+// withdraw takes back the shards that a cell no longer claims. They count as unavailable here until somebody reports them.
+func (n *neighbours) withdraw(cell cluster.CellID) {
+	var ids []cluster.ShardID
+	for id, l := range n.p.lodgers {
+		if l.cell == cell && l.round != n.cells[cell].rounds {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		delete(n.p.lodgers, id)
+		expect(n.p, id)
+	}
+}
+
+// Heed gives up the shards that a ruling shows to have moved.
+func (n *neighbours) Heed(ruling *wire.Ruling) {
+	for _, latest := range ruling.Moved {
+		if s := n.p.shard(latest.Shard); s != nil && s.holding().Before(latest) && s.home != n.p.cell {
+			forget(n.p, s)
+		}
+	}
+}
+
+func (n *neighbours) noteStray(on *machine, stray wire.Stray) {
+	found := wire.StrayOn{Stray: wire.Stray{Shard: stray.Shard, Replica: stray.Replica}, Node: on.ID, Deadline: on.Deadline}
+	if n.p.grown() && len(n.strays) < mostStrays && !slices.Contains(n.strays, found) {
+		n.strays = append(n.strays, found)
+	}
+}
+
+// Lodging returns the planner that has a shard which belongs here, or zero.
+func (n *neighbours) Lodging(id cluster.ShardID) cluster.Contact {
+	if l, lodged := n.p.lodgers[id]; lodged {
+		return n.cells[l.cell].contact
+	}
+	return cluster.Contact{}
+}
+
+// Strangers returns the machines that the cell's shards name, and that are not in the cell. Its node must keep their records.
+func (n *neighbours) Strangers() (ids []cluster.NodeID) {
+	for _, m := range slices.Concat(n.p.fleet.guests, n.p.fleet.machines) {
+		if !m.listed && (m.replicas > 0 || m.queued(cluster.ReplicationFactor).copies > 0) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,37 @@
+package mutants
+
+import "testing"
+
+func TestGrowthMutants(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"shards split in a wave": {planned("TestNoSplitInAWave", "splits during the notice"),
+			edit{"core/planner/splits.go", "!ripe || x.wave ||", "!ripe ||"}},
+		"one large tag is split without end": {planned("TestOneLargeTagIsNotSplitForEver", "24 shards became"),
+			edit{"core/planner/splits.go", "narrowest = 64", "narrowest = 1 << 20"}},
+		"a guest's notice is not heard": {simulated("TestAShardOutlivesTheNoticesOfItsGuests", "a shard was lost"),
+			edit{"core/roster/roster.go", "m.Cell != cmp.Or(p, r.self).Cell", "m.Cell != r.self.Cell"}},
+		"a cell that is reclaimed keeps its shards": {simulated("TestShardsLeaveAnAddedCellThatIsReclaimed", ""),
+			edit{"core/planner/handover.go", " || (!h.fit && s.step.why == whyNoPlace)", ""}},
+		"a shard leaves its anchor behind": {simulated("TestTwoCellsAreAddedWhileServing", "has lost its anchor"),
+			edit{"core/planner/handover.go", "o.anchor = from.OnDemand &&", "o.anchor = false &&"}},
+		"an added cell begins at the oldest format": {simulated("TestTwoCellsAreAddedWhileServing", "is at format"),
+			edit{"core/node/usher.go", "Required: atlas.RequiredFormat(),", ""}},
+		"a home ignores the claims of other cells": {simulated("TestTwoCellsAreAddedWhileServing", "calls a shard unavailable"),
+			edit{"core/planner/neighbours.go", " && l.round != n.cells[cell].rounds", ""}},
+		"an added cell counts only the shards that it has seen": {simulated("TestALostShardIsCountedByItsHome", "does not count"),
+			edit{"core/planner/neighbours.go", "\t\texpect(n.p, id)\n", ""}},
+		"no cell speaks of another's strays": {simulated("TestAStrayIsDeletedAfterItsShardHasLeftTheCell", "a stray replica remains"),
+			edit{"core/planner/neighbours.go", "mostStrays = 256", "mostStrays = 0"}},
+		"each cell keeps its own running time": {simulated("TestAllCellsKeepOneRunningTime", "running time trails"),
+			edit{"core/node/census.go", "c.cells.grown() && row.Cell", "c.clock.Time() == 0 && row.Cell"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}
