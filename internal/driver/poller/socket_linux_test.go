@@ -98,11 +98,11 @@ func TestNothingIsReadWithinATick(t *testing.T) {
 	space, began := make([]byte, 1<<10), time.Now()
 	for inRow := 0; inRow < reads; inRow++ {
 		_, err := near.Read(space)
-		if must(t, err); Tick() != longestTick {
+		if must(t, err); Tick() < usualTick {
 			inRow, began = -1, time.Now()
 		}
 	}
-	if took := time.Since(began); took < reads/2*longestTick {
+	if took := time.Since(began); took < reads/2*usualTick {
 		t.Errorf("%d reads took %v", reads, took)
 	}
 }

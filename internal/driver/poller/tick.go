@@ -12,7 +12,9 @@ import (
 
 const (
 	// A tick under shortestTick gathers too little to pay for its own wake-up.
-	shortestTick, longestTick = time.Millisecond, 3 * time.Millisecond
+	shortestTick = time.Millisecond
+	// A node's is usualTick and stretch times the lateness, up to longestTick. The stretch costs a frame as much as it waits anyway.
+	usualTick, stretch, longestTick = 3 * time.Millisecond, 2, 10 * time.Millisecond
 	// Ticks begin above busyLateness. They relieve the machine, so they end only below calmLateness.
 	// That is more than a quiet virtual machine takes to wake from a tick.
 	busyLateness, calmLateness = 500 * time.Microsecond, 300 * time.Microsecond
@@ -21,9 +23,9 @@ const (
 
 	// Each weighing takes in one part in memory of the lateness since the last.
 	weighInterval, memory = 50 * time.Millisecond, 16
-	// That is a mean over leastFrames or more, and counts for mostMean at most. So no single hiccup starts ticks, and they end soon after a rush.
-	leastFrames, mostMean = 16, 1500 * time.Microsecond
-	// A tick gathers about fullBatch bytes at most, in which each event counts for eventBytes. More would save
+	// That is a mean over leastFrames or more, and counts for at most mostRise more than the lateness so far. So no single hiccup starts ticks, and they end soon after a rush.
+	leastFrames, mostRise = 16, 1500 * time.Microsecond
+	// A usualTick gathers about fullBatch bytes at most, in which each event counts for eventBytes. More would save
 	// next to nothing, and hold up a large message, or clients that wait for their replies before they send.
 	fullBatch, eventBytes = 48 << 10, 1 << 10
 )
@@ -89,19 +91,23 @@ func (p *pacer) look(now time.Duration, events int) time.Duration {
 }
 
 func (p *pacer) weigh(passed time.Duration) (tick time.Duration) {
-	lateness, latest := time.Duration(p.lateness.Load()), min(time.Duration(p.late.Swap(0)/max(p.frames.Swap(0), leastFrames)), mostMean)
+	lateness, frames := time.Duration(p.lateness.Load()), p.frames.Swap(0)
+	latest := min(time.Duration(p.late.Swap(0)/max(frames, leastFrames)), lateness+mostRise)
 	lateness += latest/memory - lateness*min(passed/weighInterval, memory)/memory
 	p.lateness.Store(int64(lateness))
 	p.short = lateness > busyLateness || (p.short && lateness > calmLateness)
 	if policy := Policy(p.policy.Load()); policy == Always || (policy == WhenShort && p.short) {
-		tick = longestTick
+		tick = usualTick
 	}
 	if !p.long.Load() {
 		tick = min(tick, shortestTick)
 	}
 	tick = min(tick, passed/time.Duration(max(p.work/fullBatch, 1)))
-	if tick < shortestTick || time.Duration(p.events)*tick < passed { // such ticks would wake it more often than its events do
+	if tick < shortestTick || time.Duration(max(int64(p.events), frames))*tick < passed { // such ticks would wake it more often than its events do
 		return 0
+	}
+	if p.long.Load() {
+		tick = tick * min(usualTick+stretch*lateness, longestTick) / usualTick
 	}
 	return tick
 }

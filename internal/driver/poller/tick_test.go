@@ -80,3 +80,16 @@ func TestAProcessTicksOnlyWhileItIsShort(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodesTickStretchesWithTheLateness(t *testing.T) {
+	tickAt := func(network time.Duration, node bool) time.Duration {
+		l := &listener{now: time.Second, random: rand.New(rand.NewPCG(1, 2))}
+		l.long.Store(node)
+		l.pass(time.Second, weather{500 * us, 50 * us, 50 * us})
+		return l.pass(4*time.Second, weather{500 * us, network, 0})
+	}
+	busy, jammed, gateway := tickAt(1600*us, true), tickAt(40_000*us, true), tickAt(40_000*us, false)
+	if busy <= usualTick || busy > 2*usualTick || jammed != longestTick || gateway != shortestTick {
+		t.Errorf("a node's tick is %v when busy and %v when jammed, and a gateway's %v", busy, jammed, gateway)
+	}
+}
