@@ -19,13 +19,18 @@ import (
 // That is only ever a short cut beside the connection, which takes whatever it cannot:
 //   - The side that dialled sends no poll this way until an empty datagram has been echoed.
 //   - One datagram at a time awaits its answer, so a busy or congested pair uses TCP.
-//   - One that goes unanswered is sent again on the connection. A poll is safe to repeat.
+//   - A poll that goes unanswered is sent again on the connection, since it is safe to repeat.
+//
+// To a node that ticks, and so is short of packets, the first attempt at a small write goes the same way. That is never
+// repeated here, since an attempt must have one fate. If it or its reply is lost, the router makes another.
 //
 // journal/bare-acknowledgements.md has the figures.
 
 const (
 	// datagramBytes fits the smallest packet that IPv6 must carry.
 	datagramBytes = 1232
+	// The answers to a carried poll may take up to bundleBytes, if Options.MTU allows. Release 0.7 has no room for that, and carries none.
+	bundleBytes = 4 << 10
 	// A datagram is taken for lost after one to two lostChecks.
 	lostCheck = 200 * time.Millisecond
 	// The wait before an empty datagram doubles while no poll is answered this way, as where UDP is blocked.
@@ -36,6 +41,9 @@ const (
 
 // datagrams is a transport's UDP socket, and the connections that may use it.
 type datagrams struct {
+	// mtu is from the Options.
+	mtu int
+
 	mu sync.Mutex
 	// socket is nil until it is opened, which is tried once.
 	socket *datagramSocket
@@ -57,8 +65,10 @@ type shortcut struct {
 	path     poller.Path
 	// open means that a datagram may be sent: the last was answered or, on the side that was dialled, has come.
 	open bool
-	// seq names the last poll that went this way, and unanswered is its frame on the side that sent it.
-	seq        uint64
+	// ticks is what the peer's last reply said.
+	ticks bool
+	// lone is the last request that went this way, and unanswered is a poll's frame on the side that sent it.
+	lone
 	unanswered []byte
 	probeAt    time.Time
 	probeGap   time.Duration
@@ -120,27 +130,37 @@ func noteFirst(first *atomic.Pointer[wire.Header], f *wire.Frame) {
 	}
 }
 
-// lonePoll returns the Seq of a frame that has only a gateway's poll, or answers to one, and may fit a datagram.
-func lonePoll(f *wire.Frame) (seq uint64, ok bool) {
+// lone describes a frame that has only one request of a gateway's, or replies to one.
+type lone struct {
+	seq uint64
+	// write means the first attempt at one, and bundle the answers to a carried poll.
+	write, bundle bool
+}
+
+// loneOf reports whether a frame is one, and may fit a datagram.
+func loneOf(f *wire.Frame) (l lone, ok bool) {
 	switch {
 	case len(f.Shard)+len(f.Control) > 0 || len(f.Requests)+min(len(f.Replies), 1) != 1:
-		return 0, false
+		return l, false
 	case len(f.Requests) == 1:
 		q := &f.Requests[0]
-		return q.Seq, q.Poll.Want != 0 && q.Trail.Origin() == 0 && len(q.Body) < datagramBytes
+		l = lone{seq: q.Seq, write: q.Write && q.Attempt == 1 && f.Boot == 0}
+		return l, (q.Poll.Want != 0 || l.write) && q.Trail.Origin() == 0 && len(q.Body) < datagramBytes
 	}
-	seq = f.Replies[0].Seq
+	l.seq = f.Replies[0].Seq
 	for i := range f.Replies {
-		if p := &f.Replies[i]; p.Seq != seq || p.Attempt != 0 || p.Trail.Origin() != 0 || len(p.Body) >= datagramBytes {
-			return 0, false
+		p := &f.Replies[i]
+		if p.Seq != l.seq || p.Attempt > 1 || p.Trail.Origin() != 0 || len(p.Body) >= bundleBytes {
+			return l, false
 		}
+		l.write, l.bundle = l.write || p.Attempt == 1, l.bundle || (p.Attempt == 0 && p.From != 0)
 	}
-	return seq, true
+	return l, true
 }
 
 // sendDatagram reports whether it has sent a frame, which must otherwise go on the connection.
 func (t *Transport) sendDatagram(c *conn, f *wire.Frame, how manner) bool {
-	seq, ok := lonePoll(f)
+	l, ok := loneOf(f)
 	asks, first := len(f.Requests) > 0, c.firstSent.Load()
 	if !ok || first == nil || asks != (c.addr != "") {
 		return false
@@ -149,20 +169,26 @@ func (t *Transport) sendDatagram(c *conn, f *wire.Frame, how manner) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
-	case s.envelope == nil:
+	case s.envelope == nil || (asks && l.write && !s.ticks):
 		return false
 	case asks && !s.open:
 		t.probe(c)
 		return false
-	case !asks && (!s.open || seq != s.seq):
+	case !asks && (!s.open || l.seq != s.seq || l.write != s.write):
 		return false // if any other answer were lost, nobody would ask again
 	}
-	if d.frame = wire.StreamAfter(first).Append(d.frame[:0], f); len(d.frame) > datagramBytes-envelopeBytes {
+	room := datagramBytes
+	if l.bundle {
+		room = min(datagramBytes+max(d.mtu-DefaultMTU, 0), bundleBytes)
+	}
+	if d.frame = wire.StreamAfter(first).Append(d.frame[:0], f); len(d.frame) > room-envelopeBytes {
 		return false
 	}
 	d.send(s, d.frame, how)
 	if s.open = false; asks {
-		s.unanswered, s.seq, d.awaiting[c] = append(s.unanswered[:0], d.frame...), seq, false
+		if s.lone, d.awaiting[c] = l, false; !l.write {
+			s.unanswered = append(s.unanswered[:0], d.frame...)
+		}
 		t.checkLater()
 	}
 	return true
@@ -246,20 +272,21 @@ func (d *datagrams) take(datagram []byte, from *sockaddr) (*conn, *wire.Frame) {
 	}
 	noteLateness(&s.path, f)
 	if !dialled {
-		s.seq, s.open = lonePoll(f)
+		s.lone, s.open = loneOf(f)
 	}
 	return c, f
 }
 
 // noteAnswers looks in a frame, which came either way, for the answer to a connection's datagram.
 func (d *datagrams) noteAnswers(c *conn, f *wire.Frame) {
-	if c.addr == "" || !slices.ContainsFunc(f.Replies, func(p wire.Reply) bool { return p.Attempt == 0 }) {
+	if c.addr == "" || len(f.Replies) == 0 {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := &c.shortcut
-	if _, awaits := d.awaiting[c]; awaits && slices.ContainsFunc(f.Replies, func(p wire.Reply) bool { return p.Attempt == 0 && p.Seq == s.seq }) {
+	s.ticks = f.Tick != 0
+	if _, awaits := d.awaiting[c]; awaits && slices.ContainsFunc(f.Replies, func(p wire.Reply) bool { return (p.Attempt != 0) == s.write && p.Attempt <= 1 && p.Seq == s.seq }) {
 		s.open, s.probeGap = true, 0
 		delete(d.awaiting, c)
 	}
@@ -283,8 +310,9 @@ func (t *Transport) resendLost() {
 	for c, seen := range d.awaiting {
 		if d.awaiting[c] = true; seen {
 			delete(d.awaiting, c)
-			lost[c], c.shortcut.unanswered = c.shortcut.unanswered, nil
-			c.shortcut.putOffProbe()
+			if c.shortcut.putOffProbe(); !c.shortcut.write {
+				lost[c], c.shortcut.unanswered = c.shortcut.unanswered, nil
+			}
 		}
 	}
 	d.checking = false

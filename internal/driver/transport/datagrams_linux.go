@@ -43,7 +43,7 @@ type batch struct {
 	}
 	parts [batchDatagrams]unix.Iovec
 	peers [batchDatagrams]sockaddr
-	data  [batchDatagrams][datagramBytes]byte
+	data  [batchDatagrams][bundleBytes]byte
 
 	// These are kept to save allocations.
 	from, to, done int
@@ -57,7 +57,7 @@ func (b *batch) init(trap uintptr) {
 		}
 	}
 	for i := range b.headers {
-		b.parts[i] = unix.Iovec{Base: &b.data[i][0], Len: datagramBytes}
+		b.parts[i] = unix.Iovec{Base: &b.data[i][0], Len: bundleBytes}
 		b.headers[i].Msghdr = unix.Msghdr{Name: &b.peers[i].raw[0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.parts[i], Iovlen: 1}
 	}
 }
