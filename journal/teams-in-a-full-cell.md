@@ -55,3 +55,5 @@ One box has neither starved boxes beside sound ones nor a costly network, so a b
   Anchors stood in too. Each has a fifth of all shards, and their steps took up to 400 ms. One is the planner, so there was no status for 20 s.
 - **The comparison had been unfair.** With `--servers` the simulator left nodes on packets of 1,280 bytes, while `ce999f9` and the prototype, which have no such limit, filled the tunnels' 60,000. Now all do.
 - Routes and false verdicts were symptoms: together they were under 0.05 frames.
+
+The next question is what each of four remedies gains there: a tick that stretches, polls that stay carried, a higher bar for being starved, and writes as datagrams.

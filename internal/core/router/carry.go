@@ -26,34 +26,50 @@ func panelOf(voters []*peer, leader cluster.NodeID) panel {
 	return p
 }
 
-// teamOf returns the first of some voters, with the leader and then the first of other zones. Those
-// get each entry at once, so they are the ones with frames between them. It reports false without three zones.
-func teamOf(voters []*peer, leader cluster.NodeID) (p panel, ok bool) {
+// teamOf returns the voters that a leader would send each entry at once, so that they have frames between them: one prompt
+// spot machine in each zone, and then others. An anchor stands in last, since it has far more shards than it could serve.
+func (fl *fleet) teamOf(voters []*peer, leader cluster.NodeID) (p panel) {
 	team := p[:0]
-	for _, voter := range voters {
-		if len(team) < len(p) && !slices.ContainsFunc(team, func(other *peer) bool { return other.Zone == voter.Zone }) {
-			team = append(team, voter)
+	drawback := func(voter *peer) int {
+		switch {
+		case fl.lags(voter):
+			return 3
+		case voter.OnDemand && voter.ID != leader:
+			return 2
+		case voter.ID != leader && slices.ContainsFunc(team, func(other *peer) bool { return other.Zone == voter.Zone }):
+			return 1
+		}
+		return 0
+	}
+	for allowed := range 4 {
+		for _, voter := range voters {
+			if len(team) < len(p) && !slices.Contains(team, voter) && drawback(voter) <= allowed {
+				team = append(team, voter)
+			}
 		}
 	}
-	if len(team) < len(p) {
-		return p, false
-	}
-	return panelOf(team, leader), true
+	return panelOf(append(team, voters[:len(p)-len(team)]...), leader) // a faulty route may name a machine twice
 }
 
 // choosePanel returns the voters of a first try, and whether that is carried. Direct polls keep to the gateway's zone where they can.
 func (fl *fleet) choosePanel(c *cell, voters []*peer, leader cluster.NodeID) (p panel, carried bool) {
-	if voters[0].tick > 0 && c.format >= cluster.Format6 {
-		// One that ticks alone is a slow machine, and no busy cell.
-		if team, ok := teamOf(voters, leader); ok && team[1].tick+team[2].tick > 0 && !fl.lags(team[1]) && !fl.lags(team[2]) {
-			return team, true
+	ticking := 0
+	for _, voter := range voters {
+		if voter.tick > 0 && !voter.Slow {
+			ticking++
 		}
+	}
+	if ticking > 1 && c.format >= cluster.Format6 { // one that ticks alone is a slow machine, and no busy cell
+		p = fl.teamOf(voters, leader)
+		return p, !slices.ContainsFunc(p[1:], fl.late)
 	}
 	return panelOf(voters, leader), false
 }
 
 // lags reports whether polls are to pass a voter over.
-func (fl *fleet) lags(p *peer) bool { return !p.Prompt() || fl.quiet(p) > fl.lateAfter(p) }
+func (fl *fleet) lags(p *peer) bool { return !p.Prompt() || fl.late(p) }
+
+func (fl *fleet) late(p *peer) bool { return fl.quiet(p) > fl.lateAfter(p) }
 
 func (p *panel) tick() time.Duration { return max(p[0].tick, p[1].tick, p[2].tick) }
 
@@ -83,4 +99,13 @@ func (p *poll) forgetCarried() bool {
 		p.asked, p.unanswered = p.asked[:0], 0
 	}
 	return lost
+}
+
+// withoutSpareAnchor leaves out an anchor that follows, if the others are a majority even with one of them late.
+func withoutSpareAnchor(voters []*peer, leader cluster.NodeID) []*peer {
+	at := slices.IndexFunc(voters, func(p *peer) bool { return p.OnDemand && p.ID != leader })
+	if at < 0 || len(voters) < len(panel{})+2 {
+		return voters
+	}
+	return slices.Delete(voters, at, at+1)
 }

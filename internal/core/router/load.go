@@ -52,18 +52,19 @@ func (fl *fleet) request(p *peer, q *wire.Request) {
 func (fl *fleet) timeAnswers(p *peer, f *wire.Frame) {
 	for i := range f.Replies {
 		if reply := &f.Replies[i]; reply.Stamp != 0 && reply.From == 0 && len(reply.Body) < wire.LargeBytes {
-			fl.noteTrip(p, reply.Stamp.Age(fl.now.Mono), reply.Gateways)
+			carried := i+1 < len(f.Replies) && f.Replies[i+1].Seq == reply.Seq && f.Replies[i+1].From != 0
+			fl.noteTrip(p, reply.Stamp.Age(fl.now.Mono), reply.Gateways, carried)
 		}
 	}
 	for _, c := range f.Control {
 		if pong, ok := c.(*wire.Pong); ok && pong.Sent != 0 && pong.Sent <= fl.now.Mono {
-			fl.noteTrip(p, fl.now.Mono-pong.Sent, 0)
+			fl.noteTrip(p, fl.now.Mono-pong.Sent, 0, false)
 		}
 	}
 }
 
 // noteTrip takes in a round trip to a node, and the number of gateways that the node has, if it said.
-func (fl *fleet) noteTrip(p *peer, trip time.Duration, gateways uint32) {
+func (fl *fleet) noteTrip(p *peer, trip time.Duration, gateways uint32, carried bool) {
 	p.clock.check(trip)
 	c := fl.cells[p.Cell]
 	c.delays.asked = max(c.delays.asked, fl.now.Mono-trip-wire.StampUnit)
@@ -72,6 +73,9 @@ func (fl *fleet) noteTrip(p *peer, trip time.Duration, gateways uint32) {
 	}
 	// A first contact, with its handshake, only bounds the length of the way. A slow node says nothing of its cell.
 	queueing := p.path.queueing(trip, fl.now.Mono)
+	if carried { // two round trips, and their ticks, which no smaller window would shorten
+		queueing = max(queueing-pollTicks*p.tick, 0) / 2
+	}
 	if p.heard != 0 && !p.Slow && !fl.stalls.explain(trip, fl.now.Mono) && c.delays.observe(sample{p.ID, fl.now.Mono, trip, queueing}) {
 		c.admission.adjust(c.delays.queueing, fl.now.Mono)
 	}

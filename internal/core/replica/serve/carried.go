@@ -46,7 +46,7 @@ func (f *Front) carry(q *request) {
 		next := wire.Request{Seq: q.Seq, Shard: q.Shard, Depth: q.Depth, Trail: wire.Trail{q.from}, Poll: wire.Poll{Want: wire.WantAttestation, Bucket: q.Poll.Bucket}}
 		if i == 0 && q.Poll.AlsoLeads {
 			next.Poll.Want, next.Poll.Server = wire.WantValueIfStale, uint16(f.Roster.Self().ID)
-			next.Poll.Committed, next.Body = q.Poll.Committed, q.Body
+			next.Poll.Committed.Index, next.Body = f.appliedFor(q), q.Body
 		}
 		if p := f.Roster.Get(to); !p.Silent() && p != f.Roster.Self() {
 			f.Out.Request(p.Contact(), &next)
@@ -58,6 +58,24 @@ func (f *Front) carry(q *request) {
 	if whole {
 		f.bundles.open(pollID{q.from, q.Seq}, f.now)
 	}
+}
+
+// appliedFor returns how much of the log the carrier's own value will reflect. The leader is told that with no term, so
+// it commits nothing by it. It could only guess, and would count on commits that have reached the carrier since.
+func (f *Front) appliedFor(q *request) uint64 {
+	if s := f.host.Shard(q.Shard); s != nil && s.group.LearnCommit(q.Poll.Committed) {
+		return s.group.Applied()
+	}
+	return 0
+}
+
+// serverLacks reports whether the voter that gives a poll's value may lack an entry that this leader could show.
+func (s *Shard) serverLacks(q *request, written uint64) bool {
+	if q.Trail.Len() == 0 {
+		return s.leader.office.ServerMayLack(q.Poll, written)
+	}
+	// While a write is pending, only a value with all that the leader has applied can settle the read.
+	return q.Poll.Committed.Index < min(written, s.group.Applied())
 }
 
 func (bs *bundles) open(id pollID, now time.Duration) {

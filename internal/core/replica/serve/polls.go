@@ -24,7 +24,7 @@ func (s *Shard) answerPoll(q *request) {
 	t, call := pollTask{shard: s, request: *q}, s.front.inlineCall()
 	switch {
 	case !t.look(call):
-	case q.Poll.Want == wire.WantValue || (q.Poll.Want == wire.WantValueIfStale && s.leader != nil && s.leader.office.ServerMayLack(q.Poll, t.reply.Attestation.Written)):
+	case q.Poll.Want == wire.WantValue || (q.Poll.Want == wire.WantValueIfStale && s.leader != nil && s.serverLacks(q, t.reply.Attestation.Written)):
 		call.Tx.Begin(rows.Overlay{Base: &s.recent})
 		if q.Poll.Also[0] == 0 {
 			call.Room = s.front.values.rest()
