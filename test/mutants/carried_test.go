@@ -2,7 +2,7 @@ package mutants
 
 import "testing"
 
-// These bugs are in polls that one voter carries to the others.
+// These bugs are in polls that one voter carries to the others, and in the writes that go by UDP meanwhile.
 func TestCarriedPollMutants(t *testing.T) {
 	t.Parallel()
 	const carriedFile = "core/replica/serve/carried.go"
@@ -17,6 +17,8 @@ func TestCarriedPollMutants(t *testing.T) {
 				f.sendReply(q.from, &wire.Reply{Seq: q.Seq, From: to, Status: wire.Attested, Attestation: own})
 			}`}},
 		"a carrier asks about other keys": {stale, edit{carriedFile, "Bucket: q.Poll.Bucket}", "Bucket: q.Poll.Bucket%wire.Buckets + 1}"}},
+		"a write that was lost as a datagram is sent again": {catcher{"driver/transport", "^TestAWriteThatWasADatagramIsNeverRepeated$", "got the attempt 2 times"},
+			edit{"driver/transport/datagrams.go", "; !c.shortcut.write {", "; true {"}},
 		"every answer counts as the carrier's": {story("carried_polls", "1 carried, 1 with a second try"),
 			edit{"core/router/call.go", "r.takeAnswer(c, cmp.Or(beyond, from), reply)", "r.takeAnswer(c, from, reply)"}},
 	} {

@@ -67,7 +67,7 @@ type shortcut struct {
 	open bool
 	// ticks is what the peer's last reply said.
 	ticks bool
-	// lone is the last request that went this way, and unanswered is a poll's frame on the side that sent it.
+	// lone is the last request that went this way, and unanswered is its frame on the side that sent it.
 	lone
 	unanswered []byte
 	probeAt    time.Time
@@ -186,9 +186,7 @@ func (t *Transport) sendDatagram(c *conn, f *wire.Frame, how manner) bool {
 	}
 	d.send(s, d.frame, how)
 	if s.open = false; asks {
-		if s.lone, d.awaiting[c] = l, false; !l.write {
-			s.unanswered = append(s.unanswered[:0], d.frame...)
-		}
+		s.unanswered, s.lone, d.awaiting[c] = append(s.unanswered[:0], d.frame...), l, false
 		t.checkLater()
 	}
 	return true

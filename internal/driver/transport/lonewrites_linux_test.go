@@ -41,18 +41,17 @@ func TestAWriteThatWasADatagramIsNeverRepeated(t *testing.T) {
 	p := newPolled(t, "")
 	p.openShortcut()
 	eventually(t, "a write is a datagram", func() bool { p.nodeTicks(); return p.write(1) })
-	written, copies := p.seq, 0
+	written := p.seq
+	for p.node.next(t).Requests[0].Seq != written {
+		continue
+	}
 	p.gateway.resendLost()
 	p.gateway.resendLost()
 	p.ask() // on the connection, behind any repeat
-	for asked := false; !asked || copies == 0; {
-		seq := p.node.next(t).Requests[0].Seq
-		if asked = asked || seq == p.seq; seq == written {
-			copies++
+	for seq := uint64(0); seq != p.seq; {
+		if seq = p.node.next(t).Requests[0].Seq; seq == written {
+			t.Error("the node got the attempt 2 times")
 		}
-	}
-	if copies != 1 {
-		t.Errorf("the node got the attempt %d times", copies)
 	}
 }
 
