@@ -55,7 +55,7 @@ So a loss of majorities is about half as likely, and larger: three seats hold 40
 ## Standbys do not wait
 
 At true size a wave left every shard without a standby for 11 minutes. They are now rebuilt at once where their zone has room, and wait only to cross zones, or two minutes for a lone silent machine.
-What survivors build before the replacements come moves again. With 23 to 46% built by then, 1.3 to 1.6 times the lost bytes moved. In a fleet of 25 replicas a machine, with most built, it was 2.9, and the part over 2 is not explained.
+What survivors build before the replacements come moves again. With 23 to 46% built by then, 1.3 to 1.6 times the lost bytes moved. In a fleet of 25 replicas a machine, with most built, it was 2.9, since [teams were formed twice](bugs/teams-repair-slowly.md).
 None of it crossed zones, so it is not billed. A second wave without standbys costs more.
 
 On real processes and 32 quiet cores, once each: `wave.yaml` had five voters after 4.5 s, and a worst p99 of 5.1 ms for reads and 13.8 for writes. The demo passed.

@@ -73,13 +73,16 @@ func (f *fleet) review(changed func(*machine)) {
 		f.findWave(g)
 		g.away = slices.ContainsFunc(g.machines, f.absentWithItsZone)
 	}
-	f.awaited = slices.DeleteFunc(f.awaited, func(m *machine) bool {
-		// One that goes before its deadline is lost from then.
-		return !m.lost || f.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) > f.patience(m) || f.now-m.awaitedAt > longestWait
-	})
+	f.awaited = slices.DeleteFunc(f.awaited, func(m *machine) bool { return !m.lost || f.now-m.awaitedAt > longestWait })
+	f.filling = slices.ContainsFunc(f.machines, func(m *machine) bool { return f.newcomer(m) && m.queued(cluster.ReplicationFactor).copies > 0 })
 }
 
-// patience is twice the time that a machine would take to fill: with less data, moving it twice costs less than a wait.
+// premature reports whether a move might be undone by replacements that have yet to come, or to get their share.
+func (f *fleet) premature(from, to *machine) bool {
+	return !f.newcomer(to) && (f.filling || (len(f.awaited) > 0 && from.group != to.group))
+}
+
+// patience is twice the time that a machine would take to fill: with less data, building a standby twice costs less than a wait.
 func (f *fleet) patience(m *machine) time.Duration {
 	return time.Duration(2 * f.meanWeight / min(scheduler.SpareRate, m.rate()/2) * float64(time.Second))
 }
@@ -122,7 +125,10 @@ func (f *fleet) noteLoss(m *machine) {
 
 // awaitsReplacement goes by the machines that were lost before a shard lacked its standby, so later losses do not renew its wait.
 func (f *fleet) awaitsReplacement(s *shard) bool {
-	return len(f.awaited) > 0 && f.awaited[0].awaitedAt <= s.bareSince
+	return slices.ContainsFunc(f.awaited, func(m *machine) bool {
+		// One that goes before its deadline is lost from then.
+		return m.awaitedAt <= s.bareSince && f.now-min(m.lostAt, cmp.Or(m.SilentSince, m.lostAt)) <= f.patience(m)
+	})
 }
 
 func (f *fleet) findWave(g *group) {
@@ -155,9 +161,10 @@ func (m *machine) resort() int {
 }
 
 // absentWithItsZone reports whether a machine is silent, and none in its zone has answered all that
-// time. One that goes silent among neighbours that do is most likely reclaimed, and not worth a wait.
+// time. One that goes silent among neighbours that do is most likely reclaimed, and not worth a wait. Nor is one that has been replaced.
 func (f *fleet) absentWithItsZone(m *machine) bool {
 	return m.silent() && !m.Departing() && !slices.ContainsFunc(f.machines, func(n *machine) bool {
-		return n.group.zone == m.group.zone && !n.silent() && n.answeringSince < m.SilentSince
+		neighbour, replacement := n.group.zone == m.group.zone && n.answeringSince < m.SilentSince, n.Pool == m.Pool && n.joined > m.heardAt
+		return !n.silent() && (neighbour || replacement)
 	})
 }

@@ -121,6 +121,8 @@ type fleet struct {
 	teamless int
 	// awaited are the lost machines for which no other has joined yet, the earliest first.
 	awaited []*machine
+	// filling means that some newcomer is taking copies.
+	filling bool
 	// tabled says that the table has been seen at least once.
 	tabled bool
 }

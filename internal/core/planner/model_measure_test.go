@@ -26,6 +26,25 @@ func (m *model) bound() time.Duration {
 	return time.Duration(bytes / rate * float64(time.Second))
 }
 
+// sourceTime returns the time that the shards which are down to three copies need to send a fourth, if those share the work evenly.
+func (m *model) sourceTime() (most time.Duration) {
+	const parts = 20
+	busy := map[*host]time.Duration{}
+	for _, s := range slices.Repeat(m.sets, parts) {
+		var best *host
+		for _, r := range s.config.Members {
+			if h := m.byID[r.Node]; h.staying() && (best == nil || busy[h] < busy[best]) {
+				best = h
+			}
+		}
+		if m.safe(s) == cluster.SavePools {
+			busy[best] += time.Duration(s.bytes) * time.Second / time.Duration(parts*best.LinkRate)
+			most = max(most, busy[best])
+		}
+	}
+	return most
+}
+
 func (m *model) count(match func(*replicaSet) bool) (n int) {
 	for _, s := range m.sets {
 		if match(s) {

@@ -264,9 +264,11 @@ func (m *model) done(s *replicaSet) bool {
 func (m *model) settle(limit time.Duration) {
 	m.tb.Helper()
 	for start := m.now; ; {
-		before := m.orders
-		if m.run(waveMemory + 10*time.Second); m.orders == before {
+		before, awaited := m.orders, len(m.planner.fleet.awaited)
+		if m.run(waveMemory + 10*time.Second); m.orders == before && awaited == 0 {
 			return
+		} else if awaited > 0 {
+			start = m.now
 		}
 		if m.now-start > limit {
 			m.tb.Fatalf("still giving orders after %v: %v, from %v", limit, m.orders, before)

@@ -362,6 +362,7 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 	case squats || from.cramped():
 		g.class = mending
 	case p.fleet.mightLeadUntrusted(s, from):
+	case g.spread < zoneCrowded && p.fleet.premature(from, to): // the voters' spread never waits, nor that over zones
 	case g.spread > 0:
 		g.class = refining
 	case g.spread == 0 && g.gap > weightSlack*float64(from.weight):

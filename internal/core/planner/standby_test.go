@@ -90,13 +90,17 @@ func TestANewCellHasItsStandbysAndIsLeftAlone(t *testing.T) {
 
 func TestAWavesStandbysAreRebuiltInTheirZone(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ notice, fiveVoters time.Duration }{
-		"with a notice": {30 * time.Second, 4 * time.Second},
-		"without":       {0, 6 * time.Second},
+	for name, c := range map[string]struct {
+		notice, fiveVoters time.Duration
+		shards             int
+	}{
+		"with a notice":    {30 * time.Second, 4 * time.Second, benchFleet.shards},
+		"without":          {0, 6 * time.Second, benchFleet.shards},
+		"with little data": {30 * time.Second, 4 * time.Second, 120},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := settled(t, benchFleet)
+			m := settled(t, benchFleet.with(func(l *layout) { l.shards = c.shards }))
 			start, lost, skew := m.now, held(m.pool(0)), peak(m.survivors(), m.voters())
 			m.reclaim(c.notice, m.pool(0)...)
 			atMost(t, "time to five voters", m.heal(time.Minute), c.fiveVoters)
@@ -104,11 +108,12 @@ func TestAWavesStandbysAreRebuiltInTheirZone(t *testing.T) {
 			m.run(start + c.notice + time.Minute - m.now)
 			atMost(t, "shards without a standby before the replacements", m.withoutStandby(), bare/2)
 			atMost(t, "crowded zones", m.layout.shards-m.planner.Status().Shards.Healthy, 0)
+			early := lost * float64(bare-m.withoutStandby()) / float64(bare) // those standbys must move again
 			m.join(0, 6)
 			m.rebuildStandbys(time.Hour)
 			atMost(t, "time until every standby is back", m.now-start, 4*time.Minute)
 			m.settle(time.Hour)
-			atMost(t, "bytes moved over those lost", float64(m.copied)/lost, 2.2)
+			atMost(t, "other bytes moved over those lost", (float64(m.copied)-early)/lost, 1.1)
 			atMost(t, "share between zones", float64(m.crossed)/float64(m.copied), 0.05)
 			atMost(t, "voters over the mean", peak(m.survivors(), m.voters()), 1.1*skew)
 			atMost(t, "leaders over the mean", peak(m.seats(), m.leaders()), 1.25)

@@ -188,3 +188,15 @@ func TestAShardTriesAnUnreachedMachineAgainBeforeItWaitsForAZone(t *testing.T) {
 	atMost(t, "shards without five copies", m.count(func(s *replicaSet) bool { return m.safe(s) != 5 }), 0)
 	atMost(t, "crowded shards", m.crowded(), 0)
 }
+
+func TestReplacementsInAnotherZoneEndTheWait(t *testing.T) {
+	t.Parallel()
+	m, zone := loseZone(t)
+	m.run(10 * time.Second)
+	for _, h := range zone {
+		replacement := h.Machine
+		replacement.ID, replacement.Zone = cluster.NodeID(m.rnd.Uint64()), m.survivors()[0].Zone
+		m.addHost(replacement)
+	}
+	m.heal(zoneWait / 2)
+}
