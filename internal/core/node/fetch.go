@@ -74,6 +74,9 @@ func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Source
 
 // onFetch queues a snapshot, or brings its order up to date.
 func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
+	if p := q.roster.Get(leader); order.Replica == cluster.Salvaged && order.Urgency.Deadline != 0 && p != nil && p.Deadline == 0 {
+		return // its notice is withdrawn, or it will ask again once that is known here
+	}
 	q.offers.note(order, q.now.Mono)
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
 		switch f := q.queue[i]; {

@@ -37,3 +37,19 @@ func TestWhichOrderASalvageGoesBy(t *testing.T) {
 		}
 	}
 }
+
+func TestALateSalvageIsNotFetchedOnceItsNoticeIsWithdrawn(t *testing.T) {
+	n := fetchingNode(t, &stuckFetcher{})
+	n.now.Mono += time.Minute
+	n.host.Advance(n.now.Mono, cluster.Moment{})
+	deadline := n.time.Add(time.Minute)
+	n.roster.Merge([]cluster.Machine{{ID: 2, Version: 9}, {ID: 3, Version: 9, Deadline: deadline}})
+	for want, from := range []cluster.NodeID{2, 3} {
+		n.fetches.onFetch(from, &wire.Fetch{
+			Replica: cluster.Salvaged, End: wire.LogEnd{Term: 9, Index: 50}, Urgency: wire.Urgency{Deadline: deadline}, Sources: []cluster.NodeID{from},
+		})
+		if got := len(n.fetches.queue); got != want {
+			t.Errorf("%d fetches after the order of %v", got, from)
+		}
+	}
+}

@@ -36,10 +36,10 @@ func (l *leader) beginMuster(next cluster.Config) {
 	}
 }
 
-// absent reports whether a follower is a new voter that has yet to answer.
+// absent reports whether a follower is a new voter that has yet to answer, or to acknowledge entries for which it has been chased.
 func (m *muster) absent(f *follower) bool {
 	member := m.next.Member(f.id)
-	return member != nil && member.Role&cluster.Incoming != 0 && f.confirmed < m.round
+	return member != nil && member.Role&cluster.Incoming != 0 && (f.confirmed < m.round || (f.owing != 0 && f.nudged > f.owing))
 }
 
 // callEnough asks a bare majority, if the old voters have one to give.

@@ -128,7 +128,11 @@ func (s *siegeScript) aftershock() {
 // that is ready. No link could empty a machine in its notice, but that wait leaves no excuse for any shard.
 func (s *siegeScript) rollOut() {
 	machines := slices.Concat(s.shuffledPools()...)
-	s.begin(s.linkFor(3*shortNotice/time.Duration(len(machines[0].replicas)+1)), 0)
+	replicas := 0
+	for _, m := range machines {
+		replicas += len(m.replicas)
+	}
+	s.begin(s.linkFor(3*shortNotice/time.Duration(replicas/len(machines)+1)), 0)
 	s.rescue.unhurried = true
 	for _, old := range machines[:rolledMachines] {
 		old.signalled = true
