@@ -2,6 +2,7 @@ package backup
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
@@ -45,5 +46,14 @@ func TestOnlyALocalPathIsTakenForOne(t *testing.T) {
 		if _, err := OpenNewFile(t.Context(), place, S3Options{}); (err == nil) != local {
 			t.Errorf("%q: %v", place, err)
 		}
+	}
+}
+
+// Otherwise a series would seem to have only its first backup.
+func TestAPlaceIsListedWhereItsFilesAreRead(t *testing.T) {
+	dir := Dir(t.TempDir() + "/gone/..")
+	must(t, dir.Put(t.Context(), "file", strings.NewReader("")))
+	if names, err := dir.List(t.Context()); err != nil || len(names) != 1 {
+		t.Errorf("it lists %q: %v", names, err)
 	}
 }

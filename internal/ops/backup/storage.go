@@ -110,7 +110,7 @@ func (d Dir) Open(_ context.Context, name string) (io.ReadCloser, error) {
 
 // List implements Storage.
 func (d Dir) List(context.Context) (names []string, err error) {
-	entries, err := os.ReadDir(string(d))
+	entries, err := os.ReadDir(filepath.Clean(string(d))) // as its files' names are
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
