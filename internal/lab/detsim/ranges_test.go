@@ -131,7 +131,7 @@ func TestAScanAndACountMeetEachKeyOnceWhileShardsSplit(t *testing.T) {
 	})
 }
 
-// The splits go after the queues, the exchanges and the keys with events.
+// Before the faults, and under traffic, both queues and two exchanges go to children.
 func TestWaitersAndSubscribersFollowSplits(t *testing.T) {
 	t.Parallel()
 	for seed := range max(*waiterSeeds, 2*seeds(10)) {
@@ -139,13 +139,18 @@ func TestWaitersAndSubscribersFollowSplits(t *testing.T) {
 			t.Parallel()
 			s := &depot{world: newWorld(seed, Options{}), fronts: map[*process]*front{}}
 			s.struck = func() {
-				if s.setup.profile == scripted {
-					s.setup.profile = mixed
+				tags := slices.Concat(depotQueues, []string{"(exchange 0)", "(exchange 1)"})
+				atRoot := func(tag string) bool { return s.shardOf(tag) < cluster.ShardID(s.spec.Shards) }
+				if !s.await(healTime, func() bool {
+					tags = slices.DeleteFunc(tags, func(tag string) bool { return !atRoot(tag) })
+					for _, tag := range tags {
+						s.orderSplit(s.shardOf(tag))
+					}
+					s.pass(time.Second / 2)
+					return len(tags) == 0
+				}) {
+					fail("a healthy shard does not split", "%q", tags)
 				}
-				s.splitEvery(time.Second/2, 10, func() cluster.ShardID {
-					return s.shardOf(pick(s.world, depotQueues[0], depotQueues[1], "{c}", fmt.Sprintf("(exchange %d)", s.rand.IntN(command.Exchanges))))
-				})
-				s.after(15*time.Second, func() { s.splits.left = 0 })
 			}
 			s.judged(t, s.play)
 			t.Logf("%d splits, %d jobs, %d messages heard", len(s.splits.children), len(s.jobs), s.heard)

@@ -15,8 +15,7 @@ const roundWeight = 32 << 20
 
 // round is a stretch of a file, whose keys come in no useful order.
 type round struct {
-	owners cluster.Map
-	shards map[cluster.ShardID][]item
+	items  []item
 	weight int
 	// end is where the round ends in the files, and read what this run has read up to there.
 	end  int64
@@ -68,9 +67,9 @@ func (f *RDBFiles) eachRound(ctx context.Context, r *restore, weight int, use fu
 
 // readRounds cuts the keys into rounds.
 func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, rounds chan<- *round) error {
-	next := &round{owners: r.to.Map(), shards: map[cluster.ShardID][]item{}}
+	next := &round{}
 	send := func(end int64) error {
-		following := &round{owners: r.to.Map(), shards: map[cluster.ShardID][]item{}, read: next.read}
+		following := &round{read: next.read}
 		next.end = end
 		select {
 		case rounds <- next:
@@ -86,8 +85,7 @@ func (f *RDBFiles) readRounds(ctx context.Context, r *restore, weight int, round
 			return nil
 		}
 		return eachEntry(reader, key, func(e command.Entry) error {
-			shard := next.owners.ShardOf(e.Hash())
-			next.shards[shard], next.weight = append(next.shards[shard], item{Entry: e, position: uint64(at)}), next.weight+e.Weight()
+			next.items, next.weight = append(next.items, item{Entry: e, position: uint64(at)}), next.weight+e.Weight()
 			if next.read.add(contentsOf(&e)); next.weight < weight {
 				return nil
 			}
@@ -122,14 +120,20 @@ func eachEntry(file *rdb.Reader, key rdb.Key, visit func(command.Entry) error) e
 	return visit(e)
 }
 
+// sendRound goes by the latest map. By an older one, each batch would be cut up among the shards that have come since.
 func (r *restore) sendRound(ctx context.Context, next *round, send sender) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(r.Parallel, 1))
-	for _, entries := range next.shards {
+	owners, shards := r.to.Map(), map[cluster.ShardID][]*item{}
+	for i := range next.items {
+		shard := owners.ShardOf(next.items[i].Hash())
+		shards[shard] = append(shards[shard], &next.items[i])
+	}
+	for _, entries := range shards {
 		group.Go(func() error {
-			b := batch{owners: next.owners, send: send}
+			b := batch{owners: owners, send: send}
 			for i := range entries {
-				if err := b.add(ctx, entries[i]); err != nil {
+				if err := b.add(ctx, *entries[i]); err != nil {
 					return err
 				}
 			}
