@@ -94,7 +94,7 @@ func (r *revived) settled() bool {
 			applied[replica.Shard()] = append(applied[replica.Shard()], replica.Applied())
 		}
 	}
-	return !slices.ContainsFunc(r.spec.Map().ShardsIn(0), func(shard cluster.ShardID) bool {
+	return !slices.ContainsFunc(r.spec.FoundingMap().ShardsIn(0), func(shard cluster.ShardID) bool {
 		return len(applied[shard]) != cluster.ReplicationFactor || slices.Min(applied[shard]) != slices.Max(applied[shard])
 	})
 }

@@ -194,7 +194,7 @@ func (fetcher) Hurry(wire.Class, wire.Urgency) {}
 
 func (r *revived) Spec() cluster.Spec { return r.spec }
 
-func (r *revived) Map() cluster.Map { return r.spec.Map() }
+func (r *revived) Map() cluster.Map { return r.spec.FoundingMap() }
 
 func (r *revived) Format() cluster.Format {
 	format := make(chan cluster.Format, 1)

@@ -115,7 +115,7 @@ func checkWhereKeysAre(t *testing.T, disks string, i int) {
 		return nil
 	}}
 	for shard := range cluster.ShardID(sampleShards) {
-		span := cluster.Spec{Shards: sampleShards}.Map().Span(shard)
+		span := cluster.Spec{Shards: sampleShards}.FoundingMap().Span(shard)
 		snapshot := opened.Snapshot(span)
 		exporter.Rows = snapshot
 		snapshot.Scan(span, func(key, value []byte) bool { return exporter.Add(key, value) == nil })

@@ -61,10 +61,11 @@ def story():
         target, restored = growing(roots, 6)
         with target:
             if kind == "backup":
-                target.start("job", *words, "--seed", target.seeds, "--rate-mb", 1)
-                need(within(60, lambda: restored.insist("DBSIZE") > len(due[kind]) // 3), "the restore did not begin")
+                target.start("job", *words, "--seed", target.seeds, "--rate-mb", 0.3)
+                need(within(60, lambda: restored.insist("DBSIZE") > 500 and (CONTROL or shards_of(target) > 2)), "the restore did not begin")
                 target.kill("job")
-            run(target, *words, "--rate-mb", 4)
+            run(target, *words, "--rate-mb", max(0.5, len(due[kind]) / 5000))
+            need(CONTROL or shards_of(target) > roots, f"no shard split during the {words[0]}")
             keys = restored.insist("KEYS", "*")
             expect(len(keys) == restored.insist("DBSIZE") == len({key.decode() for key in keys} & sent), f"the {kind} has other keys than were written")
             expect_saved(restored, due[kind], 20, f"after the {words[0]}")

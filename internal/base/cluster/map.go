@@ -57,9 +57,10 @@ type branch struct {
 	halves *[2]branch
 }
 
-// Map returns the shards that a cluster is founded with: equal ranges in the order of their ids, dealt over the cells
-// in turn. Stored data depends on it. It takes time and memory for each shard, so keep the result.
-func (s Spec) Map() Map {
+// FoundingMap returns the shards that a cluster is founded with: equal ranges in the order of their ids, dealt over the cells
+// in turn. Stored data depends on it. Shards split and move, so it is only where a map begins.
+// It takes time and memory for each shard, so keep the result.
+func (s Spec) FoundingMap() Map {
 	m, roots := Map{spec: s, count: s.Shards, ids: s.Shards}, make([]branch, s.Shards)
 	for range (s.Shards + pageRoots - 1) / pageRoots {
 		m.pages = append(m.pages, new([pageRoots]*branch))

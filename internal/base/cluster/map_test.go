@@ -11,7 +11,7 @@ import (
 // Every release has stored keys by this arithmetic.
 func TestAFoundingMapPlacesHashesAsStoredDataHas(t *testing.T) {
 	for _, shards := range []uint32{1, 2, 3, 256, 4001} {
-		m := Spec{Shards: shards, Cells: 3}.Map()
+		m := Spec{Shards: shards, Cells: 3}.FoundingMap()
 		if checkTiling(t, m); m.Len() != int(shards) {
 			t.Fatalf("%d shards: it has %d", shards, m.Len())
 		}
@@ -47,7 +47,7 @@ func checkTiling(t *testing.T, m Map) {
 // Stored data depends on these ids and ranges too.
 func TestADepthNamesEverySplitOnTheWay(t *testing.T) {
 	const eighth = 1 << 61
-	founded := Spec{Shards: 2, Cells: 2}.Map()
+	founded := Spec{Shards: 2, Cells: 2}.FoundingMap()
 	m := founded.With(3, 2).WithCell(7, 0)
 	want := []Range{
 		{HashRange{0, 4*eighth - 1}, 0, 0, 0}, {HashRange{4 * eighth, 6*eighth - 1}, 1, 1, 1},
@@ -72,7 +72,7 @@ func TestADepthNamesEverySplitOnTheWay(t *testing.T) {
 func TestNewsOfSplitsMakesTheSameMapInAnyOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, roots := range []uint32{1, 3, 200} {
-		founded := Spec{Shards: roots, Cells: 1}.Map()
+		founded := Spec{Shards: roots, Cells: 1}.FoundingMap()
 		m := founded
 		for range 500 {
 			r := m.At(random.Uint64())
@@ -91,11 +91,11 @@ func TestNewsOfSplitsMakesTheSameMapInAnyOrder(t *testing.T) {
 }
 
 func BenchmarkShardOf(b *testing.B) {
-	split := Spec{Shards: 1024, Cells: 1}.Map()
+	split := Spec{Shards: 1024, Cells: 1}.FoundingMap()
 	for shard := range ShardID(1024 << 8) {
 		split = split.With(shard, 8)
 	}
-	for name, m := range map[string]Map{"256": Spec{Shards: 256}.Map(), "200000": Spec{Shards: 200_000}.Map(), "262144 of 1024": split} {
+	for name, m := range map[string]Map{"256": Spec{Shards: 256}.FoundingMap(), "200000": Spec{Shards: 200_000}.FoundingMap(), "262144 of 1024": split} {
 		hash := uint64(1)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

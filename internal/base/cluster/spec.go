@@ -12,7 +12,7 @@ import (
 const MaxShards = 1 << 22
 
 // Spec is what is fixed when a cluster is created. The zero value means that
-// there is no cluster yet. Only its Map says where a key is.
+// there is no cluster yet. Shards and Cells are only the founding counts, and only a Map says where a key is.
 type Spec struct {
 	ID     ID     `json:"id"`
 	Shards uint32 `json:"shards"`

@@ -10,7 +10,7 @@ func TestAnySeriesOfSplitsTilesTheHashes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, roots := range []uint32{1, 3, 1000, MaxShards / 4} {
 		spec := Spec{Shards: roots, Cells: 1}
-		ranges := spec.Map().Ranges()
+		ranges := spec.FoundingMap().Ranges()
 		for range 500 {
 			r := &ranges[max(len(ranges)-1-random.IntN(20), 0)]
 			if !spec.CanSplit(r.Shard, r.Depth) {
@@ -25,7 +25,7 @@ func TestAnySeriesOfSplitsTilesTheHashes(t *testing.T) {
 			}
 			ranges = append(ranges, Range{HashRange: spec.Hashes(child, r.Depth), Shard: child, Depth: r.Depth})
 		}
-		m := spec.Map()
+		m := spec.FoundingMap()
 		for _, r := range ranges {
 			m = m.With(r.Shard, r.Depth)
 		}

@@ -95,7 +95,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 	n.out.Flush() // what was said before joining must not seem to come from a member
 	self := n.roster.Self()
 	self.Cell = cell
-	n.spec, n.owners, n.out.Header.Cluster = spec, spec.Map(), spec.ID
+	n.spec, n.owners, n.out.Header.Cluster = spec, spec.FoundingMap(), spec.ID
 	n.founding.waiting, n.joining.next = nil, 0
 	n.roster.Admit(machines)
 	if n.options.AwaitSpare {

@@ -129,7 +129,7 @@ func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.spec, f.owners = spec, spec.Map()
+	f.spec, f.owners = spec, spec.FoundingMap()
 	for cell := range cluster.CellID(spec.Cells) {
 		f.cells.atlas = append(f.cells.atlas, f.summarize(cell, founders))
 	}

@@ -81,7 +81,7 @@ func BenchmarkCalls(b *testing.B) {
 	run("status", func() { p.Status() })
 	run("routes", func() { p.Routes(wire.MapCursor{}) })
 	run("new", func() { New(m.spec, 0, 1, m.rnd) })
-	run("place", func() { Place(m.spec.ID, m.spec.Map().ShardsIn(0), 0, founders, false) })
+	run("place", func() { Place(m.spec.ID, m.spec.FoundingMap().ShardsIn(0), 0, founders, false) })
 }
 
 // BenchmarkRepair takes a quarter of forty machines at once, under ten seeds.

@@ -153,7 +153,7 @@ func newCellModel(tb testing.TB, l layout, cell cluster.CellID, cells int) *mode
 	if l.sets == 0 {
 		l.sets = setsPerTeam
 	}
-	for _, placed := range place(m.spec.ID, m.spec.Map().ShardsIn(cell), cell, founders, l.sets, l.standbys) {
+	for _, placed := range place(m.spec.ID, m.spec.FoundingMap().ShardsIn(cell), cell, founders, l.sets, l.standbys) {
 		s := &replicaSet{id: placed.Shard, term: 1, config: placed.Config, leader: m.byID[placed.Config.Members[0].Node]}
 		s.bytes = int64(float64(l.bytes) * (0.8 + 0.4*m.rnd.Float64()))
 		for _, member := range s.config.Members {

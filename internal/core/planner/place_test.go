@@ -43,7 +43,7 @@ func TestFoundNeedsFivePoolsInEachCell(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "4 pools") || !slices.Equal(machines, before) {
 		t.Errorf("got %v", err)
 	}
-	if placed := Place(0, cluster.Spec{Shards: 8, Cells: 1}.Map().ShardsIn(0), 0, machines[:8], false); placed != nil {
+	if placed := Place(0, cluster.Spec{Shards: 8, Cells: 1}.FoundingMap().ShardsIn(0), 0, machines[:8], false); placed != nil {
 		t.Errorf("placed on four pools: %v", placed)
 	}
 }
@@ -61,8 +61,8 @@ func TestPlace(t *testing.T) {
 			m.checkWhole(t)
 
 			founders := l.founders(m.rnd)
-			placed := Place(m.spec.ID, m.spec.Map().ShardsIn(0), 0, founders, false)
-			if slices.Reverse(founders); !reflect.DeepEqual(placed, Place(m.spec.ID, m.spec.Map().ShardsIn(0), 0, founders, false)) {
+			placed := Place(m.spec.ID, m.spec.FoundingMap().ShardsIn(0), 0, founders, false)
+			if slices.Reverse(founders); !reflect.DeepEqual(placed, Place(m.spec.ID, m.spec.FoundingMap().ShardsIn(0), 0, founders, false)) {
 				t.Error("the placement depends on the founders' order")
 			}
 		})
@@ -77,7 +77,7 @@ func TestPlaceInAnyFleetOfFivePools(t *testing.T) {
 			l.pools[i] = 1 + rnd.IntN(8)
 		}
 		spec := cluster.Spec{ID: 1, Shards: 1 + rnd.Uint32N(40), Cells: 1}
-		placed := Place(spec.ID, spec.Map().ShardsIn(0), 0, l.founders(rnd), false)
+		placed := Place(spec.ID, spec.FoundingMap().ShardsIn(0), 0, l.founders(rnd), false)
 		if len(placed) != int(spec.Shards) {
 			t.Fatalf("%+v: %d placements", l, len(placed))
 		}

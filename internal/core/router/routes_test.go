@@ -66,7 +66,7 @@ func (w *mapWorld) answerMap(id cluster.NodeID, q *wire.MapQuery, reply *wire.Ma
 	}
 	if q.Paging != wire.NoPage {
 		w.pages++
-		reply.Routes, reply.Cursor, reply.Turn = routes(w.spec.Map().ShardsIn(0)), wire.MapCursor{Epoch: 1, Version: uint64(w.pages)}, w.turn
+		reply.Routes, reply.Cursor, reply.Turn = routes(w.spec.FoundingMap().ShardsIn(0)), wire.MapCursor{Epoch: 1, Version: uint64(w.pages)}, w.turn
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 var ErrRegroup = refusal(OnMap, cluster.ErrSplit.Error())
 
 func (d *directory) setOwners(owners cluster.Map) {
-	d.owners = owners
+	d.owners, d.shards = owners, append(d.shards, make([]*shard, max(owners.IDs()-len(d.shards), 0))...)
 	d.published.Store(&owners)
 }
 

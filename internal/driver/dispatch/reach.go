@@ -60,7 +60,7 @@ func (d *Dispatcher) watchReach(now time.Time, frames []*wire.Frame) {
 	w.due = now.Add(reachInterval)
 	lost, nodes := d.router.Reach()
 	var trouble error
-	switch all := len(lost) == int(d.router.Spec().Cells); {
+	switch all := len(lost) == d.router.Cells(); {
 	case ours == 0:
 		trouble = errors.New("no seed answers from within a cluster: check the seeds, and that `spotkv init` has been run")
 	case all && now.Sub(w.foreignAt) < foreignFor:
@@ -73,7 +73,7 @@ func (d *Dispatcher) watchReach(now time.Time, frames []*wire.Frame) {
 	trouble = d.network.Explain(trouble)
 	w.trouble.Note(w.log, now, trouble)
 	reach := &Reach{Nodes: nodes, Calls: d.router.Counts()}
-	if len(lost) == int(d.router.Spec().Cells) {
+	if len(lost) == d.router.Cells() {
 		reach.CutOff = trouble
 	}
 	w.latest.Store(reach)

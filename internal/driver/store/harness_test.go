@@ -23,7 +23,7 @@ const testDir = "/node"
 
 var testSpec = cluster.Spec{ID: 1, Shards: 64, Cells: 1}
 
-var testMap = testSpec.Map()
+var testMap = testSpec.FoundingMap()
 
 // opened is a store whose node's thread is the test's.
 type opened struct {

@@ -175,7 +175,7 @@ func readOldData(db *pebble.DB) (*oldData, error) {
 	if identity.Spec.Validate() != nil {
 		return nil, fmt.Errorf("%w: replicas of no cluster", disk.ErrDamaged)
 	}
-	old.owners = identity.Spec.Map()
+	old.owners = identity.Spec.FoundingMap()
 	return old, nil
 }
 

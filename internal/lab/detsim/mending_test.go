@@ -19,7 +19,7 @@ func TestAShardHealsWhileEachRowIsSoundSomewhere(t *testing.T) {
 			k := &key{name: fmt.Sprint("row", i)}
 			w.call(w.gateways[0], k, request{verb: "SET", value: "v"})
 		}
-		span := w.spec.Map().Span(0)
+		span := w.spec.FoundingMap().Span(0)
 		var keys [][]byte
 		w.leader(0).image.rows.Scan(span, func(key, _ []byte) bool {
 			keys = append(keys, key)

@@ -133,7 +133,7 @@ func (w *world) create() {
 	spec := cluster.Spec{ID: cluster.ID(w.rand.Uint64()), Shards: uint32(w.setup.shards), Cells: uint16(w.setup.cells)}
 	w.note("create", "%+v", spec)
 	w.order(w.machines[0], &wire.Create{Spec: spec, NoStandbys: !w.setup.standbys})
-	w.spec, w.owners = spec, spec.Map()
+	w.spec, w.owners = spec, spec.FoundingMap()
 	for _, m := range w.machines[:seedMachines] {
 		w.seeds.fixed = append(w.seeds.fixed, m.facts.Addr)
 	}

@@ -177,7 +177,7 @@ func (w *world) verifyCopies(repairs []admin.Repair) {
 
 // planRecovery inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
 func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
-	shards := admin.Scope{Spec: w.spec, Roots: w.spec.Map().ShardsIn(cell)}
+	shards := admin.Scope{Spec: w.spec, Roots: w.spec.FoundingMap().ShardsIn(cell)}
 	if w.grown() {
 		shards.Roots = w.shards()[:w.spec.Shards]
 	}

@@ -43,7 +43,7 @@ type keyspace struct {
 }
 
 func newKeyspace(cfg *Config) (*keyspace, error) {
-	k := &keyspace{cfg: cfg, owners: cfg.Spec.Map(), prefix: fmt.Sprintf(":%x:%d:", cfg.Seed, cfg.Index)}
+	k := &keyspace{cfg: cfg, owners: cfg.Spec.FoundingMap(), prefix: fmt.Sprintf(":%x:%d:", cfg.Seed, cfg.Index)}
 	k.active = keyID(max(cfg.Keys/cfg.Count, len(mix)))
 	spare := cfg.DataBytes / int64(cfg.Count)
 	for key := range k.active {

@@ -74,7 +74,7 @@ func TestGeneratorsShareACorrectStore(t *testing.T) {
 	spec := cluster.Spec{Shards: 17}
 	server := fakeredis.Start(t, "secret", func(command []string, apply applyFunc) []byte {
 		if command[0] == "SET" && strings.HasPrefix(command[1], "probe") {
-			probed.Store(spec.Map().ShardOf(cluster.Hash([]byte(command[1]))), true)
+			probed.Store(spec.FoundingMap().ShardOf(cluster.Hash([]byte(command[1]))), true)
 		}
 		return apply(command...)
 	})

@@ -181,7 +181,7 @@ func TestStatusOutlivesPlannerAndSeed(t *testing.T) {
 
 func TestLocateInAnotherCell(t *testing.T) {
 	key := []byte("k")
-	for twoCells.Map().ShardOf(cluster.Hash(key)) != 1 {
+	for twoCells.FoundingMap().ShardOf(cluster.Hash(key)) != 1 {
 		key = append(key, 'k')
 	}
 	got, err := newFleet(t, twoCells).Locate(t.Context(), key)

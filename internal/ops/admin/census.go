@@ -20,8 +20,14 @@ type census struct {
 // takeCensus asks every machine directly, since a planner may be among the lost.
 func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	asked, answered := map[cluster.Contact]bool{}, map[cluster.NodeID]bool{}
-	for _, d := range v.seeds {
+	learn := func(d *wire.Description) {
+		for len(v.cells) < len(d.Atlas) { // a seed that was away may not know that a cell has taken shards
+			v.cells = append(v.cells, cellView{machines: map[cluster.NodeID]cluster.Machine{}})
+		}
 		v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
+	}
+	for _, d := range v.seeds {
+		learn(d)
 	}
 	for {
 		var fresh []cluster.Contact
@@ -46,7 +52,7 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 		}
 		for id, d := range answers {
 			answered[id] = true
-			v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
+			learn(d)
 		}
 	}
 	cells := make([]census, len(v.cells))

@@ -180,6 +180,6 @@ func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 	}
 	// The planner cannot count the replicas of shards that it has not heard from, nor
 	// the removed ones that are kept for a shard which takes no writes.
-	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.timeout, &wire.Inspect{Shards: status.Spec.Map().ShardsIn(m.Cell), All: true})
+	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.timeout, &wire.Inspect{Shards: status.Spec.FoundingMap().ShardsIn(m.Cell), All: true})
 	return answers[m.ID] != nil && len(answers[m.ID].Replicas) == 0
 }

@@ -24,7 +24,7 @@ func (s Scope) Question() *wire.Inspect { return &wire.Inspect{Shards: s.Roots, 
 
 // shards returns the map that the survivors know of together, and its shards that are in the scope. Parents come before their children.
 func (s Scope) shards(survivors []Survivor) (owners cluster.Map, shards []cluster.ShardID) {
-	owners = s.Spec.Map()
+	owners = s.Spec.FoundingMap()
 	for i := range survivors {
 		for _, facts := range survivors[i].Replicas {
 			owners = owners.With(facts.Shard, max(facts.Config.Depth, s.Spec.BornAt(facts.Shard)))
@@ -96,7 +96,7 @@ func (c *Client) rebuildAll(ctx context.Context, cell *cellRecovery) error {
 // scopesOf returns the parts of a cluster that are recovered by themselves, and their shards. Those are its cells, until one is added.
 // From then on any shard may have members in any cell, so there is one part, which counts as cell 0.
 func scopesOf(spec cluster.Spec, cells []census) (parts []census, scopes []Scope) {
-	founded := spec.Map()
+	founded := spec.FoundingMap()
 	if len(cells) <= int(spec.Cells) {
 		for _, c := range cells {
 			scopes = append(scopes, Scope{spec, founded.ShardsIn(c.cell)})

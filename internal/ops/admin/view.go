@@ -36,7 +36,7 @@ func (c *Client) survey(ctx context.Context, wait patience) (*view, error) {
 		return nil, err
 	}
 	d := seeds[0]
-	v := &view{session: s, seeds: seeds, spec: d.Spec, owners: d.Spec.Map(), cells: make([]cellView, max(int(d.Spec.Cells), len(d.Atlas)))}
+	v := &view{session: s, seeds: seeds, spec: d.Spec, owners: d.Spec.FoundingMap(), cells: make([]cellView, max(int(d.Spec.Cells), len(d.Atlas)))}
 	for i := range v.cells {
 		v.cells[i].machines = map[cluster.NodeID]cluster.Machine{}
 	}

@@ -66,7 +66,7 @@ func copyOf(entries []command.Entry) copyFunc {
 	return func(_ context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 		c, err := Copied{Index: 1}, w.begin()
 		for i := range entries {
-			if sampleSpec.Map().ShardOf(entries[i].Hash()) == shard {
+			if sampleSpec.FoundingMap().ShardOf(entries[i].Hash()) == shard {
 				c.add(contentsOf(&entries[i]))
 				err = errors.Join(err, w.add(&entries[i]))
 			}

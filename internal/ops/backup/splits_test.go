@@ -44,7 +44,7 @@ func splitCopies(entries []command.Entry, atCut, guess cluster.Map, down ...clus
 }
 
 func TestABackupGoesByTheDepthsOfItsCopies(t *testing.T) {
-	entries, founded := numbered("key", 300), sampleSpec.Map()
+	entries, founded := numbered("key", 300), sampleSpec.FoundingMap()
 	atCut := founded.With(13, 3).With(2, 1)
 	for name, guess := range map[string]cluster.Map{"behind": founded, "ahead": atCut.With(5, 4).With(3, 2)} {
 		dir, source, m := Dir(t.TempDir()), splitCopies(entries, atCut, guess), newManifest(sampleSpec)
@@ -73,7 +73,7 @@ func TestABackupGoesByTheDepthsOfItsCopies(t *testing.T) {
 }
 
 func TestTheChildrenOfAShardThatIsDownAreCopied(t *testing.T) {
-	entries, owners, dir, o := numbered("key", 300), sampleSpec.Map().With(1, 2), Dir(t.TempDir()), &Options{}
+	entries, owners, dir, o := numbered("key", 300), sampleSpec.FoundingMap().With(1, 2), Dir(t.TempDir()), &Options{}
 	m := newManifest(sampleSpec)
 	if err := m.fill(t.Context(), splitCopies(entries, owners, owners, 1), dir, o); !errors.Is(err, ErrPartial) || !slices.Equal(m.Missing(), []cluster.ShardID{1}) {
 		t.Fatalf("it lacks %v: %v", m.Missing(), err)

@@ -39,7 +39,9 @@ func (s *shard) watch(key string) ([]byte, error) {
 	return tokens[0], err
 }
 
-func (s *shard) keyspace() command.Keyspace { return command.Keyspace{Map: oneShard.Map, Ask: s.ask} }
+func (s *shard) keyspace() command.Keyspace {
+	return command.Keyspace{Map: oneShard.FoundingMap, Ask: s.ask}
+}
 
 func (s *shard) do(words ...string) string {
 	v, _ := s.ask(cluster.AllHashes, true, command.Words(words...))

@@ -16,7 +16,7 @@ import (
 
 // unevenMap halves ranges at random.
 func unevenMap(random *rand.Rand) cluster.Map {
-	m := cluster.Spec{Shards: 1, Cells: 1}.Map()
+	m := cluster.Spec{Shards: 1, Cells: 1}.FoundingMap()
 	for i := 1; i < 12; i++ {
 		r := m.Ranges()[random.IntN(i)]
 		m = m.With(r.Shard, r.Depth+1)

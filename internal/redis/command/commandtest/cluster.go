@@ -127,7 +127,7 @@ type Cluster struct {
 
 // NewCluster returns an empty cluster.
 func NewCluster(shards int) *Cluster {
-	return NewClusterOf(cluster.Spec{Shards: uint32(shards), Cells: 1}.Map())
+	return NewClusterOf(cluster.Spec{Shards: uint32(shards), Cells: 1}.FoundingMap())
 }
 
 // NewClusterOf returns an empty cluster of any map that has a shard 0.
