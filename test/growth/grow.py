@@ -7,6 +7,7 @@ Only the size at which shards split is scaled down. At full size it needs about 
 It exits 0 if no call failed, no answer was wrong and every key reads back. It prints the longest call of each phase, which only a quiet machine can judge.
 It needs `go`, and user namespaces."""
 import argparse, hashlib, os, sys
+from concurrent.futures import ThreadPoolExecutor
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 sys.dont_write_bytecode = True
@@ -14,7 +15,7 @@ sys.path.insert(0, os.path.join(HERE, "..", "faults"))
 import lib
 from lib import *
 
-POOLS, SPLIT_MB, VALUE = 6, 0.03, 512
+POOLS, SPLIT_MB, VALUE, WRITERS = 6, 0.03, 2048, 8
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("--nodes", type=int, default=264)
 parser.add_argument("--times", type=int, default=50)
@@ -61,11 +62,14 @@ class Growing(Sim):
 
     def fill(self, shards):
         """Writes keys until there are so many shards. Those average about half of the size at which they split."""
-        while self.keys * VALUE < shards * SPLIT_MB * 1e6 * 0.55:
-            batch = range(self.keys, self.keys + 8)
-            replies = self.client.pipeline([("SET", f"fill:{i}", value(i)) for i in batch])
-            expect(set(replies) == {"OK"}, f"new keys got {set(replies)}")
-            self.keys = batch.stop
+        first, self.keys = self.keys, int(shards * SPLIT_MB * 1e6 * 0.55 / VALUE)
+
+        def write(turn):
+            client = Client(self.client.port)
+            return {client("SET", f"fill:{i}", value(i)) for i in range(first + turn, self.keys, WRITERS)}
+        with ThreadPoolExecutor(WRITERS) as writers:
+            replies = set().union(*writers.map(write, range(WRITERS)))
+        expect(replies == {"OK"}, f"new keys got {replies}")
         expect(within(600, lambda: self.shards() >= shards, pause=2), f"there are {self.shards()} shards, and not {shards}")
 
     def add(self, nodes):

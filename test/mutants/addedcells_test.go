@@ -12,6 +12,8 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/planner/splits.go", "!ripe || x.wave ||", "!ripe ||"}},
 		"one large tag is split without end": {planned("TestOneLargeTagIsNotSplitForEver", "24 shards became"),
 			edit{"core/planner/splits.go", "narrowest = 64", "narrowest = 1 << 20"}},
+		"two histories serve in two cells": {planned("TestTwoHistoriesInTwoCellsAreHalted", "halts"),
+			edit{"base/wire/tidings.go", "h.Serves && other.Serves", "false"}},
 		"a guest's notice is not heard": {simulated("TestAShardOutlivesTheNoticesOfItsGuests", "a shard was lost"),
 			edit{"core/roster/roster.go", "m.Cell != cmp.Or(p, r.self).Cell", "m.Cell != r.self.Cell"}},
 		"a cell that is reclaimed keeps its shards": {simulated("TestShardsLeaveAnAddedCellThatIsReclaimed", ""),

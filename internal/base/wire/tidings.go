@@ -40,11 +40,17 @@ type Holding struct {
 	Shard         cluster.ShardID
 	Depth         cluster.Depth
 	Version, Term uint64
+	Serves        bool
 }
 
 // Before reports whether another word of the shard is the later.
 func (h Holding) Before(other Holding) bool {
 	return h.Version < other.Version || (h.Version == other.Version && h.Term < other.Term)
+}
+
+// Rivals reports whether a shard serves by both words, though a recovery lies between them.
+func (h Holding) Rivals(other Holding) bool {
+	return h.Serves && other.Serves && max(h.Version, other.Version)-min(h.Version, other.Version) > cluster.RecoveryLeap/2
 }
 
 // StrayOn is a Stray with its machine, and that machine's deadline.
@@ -58,6 +64,8 @@ type StrayOn struct {
 type Ruling struct {
 	// Moved are the latest word of those Held shards that have since been led in another cell.
 	Moved []Holding `cbor:",omitempty"`
+	// Forked are those that have another history in another cell.
+	Forked []cluster.ShardID `cbor:",omitempty"`
 	// Removed are the Strays that may be deleted.
 	Removed []StrayOn `cbor:",omitempty"`
 }

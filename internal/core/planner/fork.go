@@ -63,6 +63,9 @@ func (p *Planner) noteHalts(ids []cluster.ShardID) {
 // forked reports whether a shard has a rival of which a copy answers that the recovery never knew. If the recovery
 // did not record that, the rival counts until it is known to have lost its majority, or to be unable to elect a leader.
 func (p *Planner) forked(s *shard) bool {
+	if p.now < s.rivalAbroadUntil {
+		return true
+	}
 	if s.rival == nil { // but an earlier planner may have seen it serve
 		return s.haltSeen != 0 && p.now-s.haltSeen < firstReportWithin && p.keepersOf(s) != nil
 	}
@@ -147,6 +150,9 @@ func (p *Planner) whyKept(s *shard) string {
 }
 
 func (p *Planner) whyForked(s *shard) string {
+	if p.now < s.rivalAbroadUntil {
+		return "it has two histories, since `recover` rebuilt it while it lived on in another cell: stop the machines of the one that you give up"
+	}
 	if s.rival == nil {
 		return "it has two histories, since " + p.whyKept(s)
 	}

@@ -57,9 +57,9 @@ func (h *handover) review() {
 	h.homeSince = p.since(h.homeSince, int(p.cell) < p.homes)
 }
 
-// opens reports whether this is an added cell that has enough machines for shards.
+// opens reports whether this is an added cell that has enough machines for shards, or has been given one by a recovery.
 func (h *handover) opens() bool {
-	return uint16(h.p.cell) >= h.p.spec.Cells && h.fit && h.spot >= Opening(h.full)
+	return uint16(h.p.cell) >= h.p.spec.Cells && ((h.fit && h.spot >= Opening(h.full)) || h.p.known > 0)
 }
 
 // Opening returns how many spot machines an added cell needs before it takes shards, given the size of a full one.

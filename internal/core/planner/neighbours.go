@@ -65,8 +65,9 @@ func (n *neighbours) Letters() []Letter {
 	return out
 }
 
-func (s *shard) holding() wire.Holding {
-	return wire.Holding{Shard: s.id, Depth: s.config.Depth, Version: s.config.Version, Term: s.term}
+func (n *neighbours) holding(s *shard) wire.Holding {
+	serves := s.service != wire.ServesNothing && n.p.vouched(s) && s.quorate()
+	return wire.Holding{Shard: s.id, Depth: s.config.Depth, Version: s.config.Version, Term: s.term, Serves: serves}
 }
 
 func (n *neighbours) tell(cell cluster.CellID, ask bool) {
@@ -77,7 +78,7 @@ func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 	}
 	for _, s := range p.shards {
 		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
-			t.Held = append(t.Held, s.holding())
+			t.Held = append(t.Held, n.holding(s))
 		}
 	}
 	p.handover.offer(t, n.heard(cell) && !n.takes(cell))
@@ -93,7 +94,7 @@ func (n *neighbours) post(cell cluster.CellID, message wire.Control) {
 }
 
 func (n *neighbours) rule(cell cluster.CellID, ruling *wire.Ruling) {
-	if len(ruling.Moved)+len(ruling.Removed) > 0 {
+	if len(ruling.Moved)+len(ruling.Forked)+len(ruling.Removed) > 0 {
 		n.post(cell, ruling)
 	}
 }
@@ -131,9 +132,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	from, ruling := &n.cells[t.Cell], &wire.Ruling{}
 	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit && t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
 	for _, held := range t.Held {
-		if latest := n.claim(t.Cell, held); held.Before(latest) {
-			ruling.Moved = append(ruling.Moved, latest)
-		}
+		n.claim(t.Cell, held, ruling)
 	}
 	if !t.Partial {
 		n.withdraw(t.Cell)
@@ -155,23 +154,29 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	p.handover.export(t)
 }
 
-// claim takes a cell's word that it has a shard, and returns the latest word of that. The shard's home judges between cells.
-func (n *neighbours) claim(cell cluster.CellID, held wire.Holding) (latest wire.Holding) {
+// claim takes a cell's word that it has a shard. The shard's home judges between that and any other word.
+func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, ruling *wire.Ruling) {
 	p := n.p
 	s := p.shard(held.Shard)
-	was, lodged := p.lodgers[held.Shard]
-	switch {
-	case s != nil && held.Before(s.holding()):
-		return s.holding()
-	case !lodged && p.homeOf(held.Shard) != p.cell:
-		return held
-	case lodged && was.cell != cell && held.Before(was.Holding):
-		return was.Holding
-	case s != nil:
-		forget(p, s)
+	other, lodged := p.lodgers[held.Shard]
+	if s != nil {
+		other = lodger{Holding: n.holding(s), cell: p.cell}
 	}
-	p.lodgers[held.Shard] = lodger{held, cell, n.cells[cell].rounds}
-	return held
+	switch {
+	case other.cell != cell && held.Rivals(other.Holding) && (s != nil || n.heard(other.cell)):
+		forked := &wire.Ruling{Forked: []cluster.ShardID{held.Shard}}
+		if ruling.Forked = append(ruling.Forked, held.Shard); s != nil {
+			n.Heed(forked)
+		} else {
+			n.rule(other.cell, forked)
+		}
+	case other.cell != cell && held.Before(other.Holding):
+		ruling.Moved = append(ruling.Moved, other.Holding)
+	case lodged || p.homeOf(held.Shard) == p.cell:
+		if p.lodgers[held.Shard] = (lodger{held, cell, n.cells[cell].rounds}); s != nil {
+			forget(p, s)
+		}
+	}
 }
 
 // withdraw takes back the shards that a cell no longer claims. They count as unavailable here until somebody reports them.
@@ -189,10 +194,15 @@ func (n *neighbours) withdraw(cell cluster.CellID) {
 	}
 }
 
-// Heed gives up the shards that a ruling shows to have moved.
+// Heed gives up the shards that a ruling shows to have moved, and halts those that have two histories.
 func (n *neighbours) Heed(ruling *wire.Ruling) {
+	for _, id := range ruling.Forked {
+		if s := n.p.shard(id); s != nil {
+			s.rivalAbroadUntil, n.p.anyRival = n.p.now+tidingsFor, true
+		}
+	}
 	for _, latest := range ruling.Moved {
-		if s := n.p.shard(latest.Shard); s != nil && s.holding().Before(latest) && s.home != n.p.cell {
+		if s := n.p.shard(latest.Shard); s != nil && n.holding(s).Before(latest) && s.home != n.p.cell {
 			forget(n.p, s)
 		}
 	}

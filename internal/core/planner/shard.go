@@ -43,6 +43,8 @@ type shard struct {
 	// strays are the machines that have reported a voter without a leader, while no leader has reported the shard.
 	strays []*machine
 	rival  *rival
+	// rivalAbroadUntil is when another planner's word lapses that it has a rival in its cell.
+	rivalAbroadUntil time.Duration
 	// keepers are the machines that have reported a copy of another history, which has no leader.
 	keepers []keeper
 	// haltSeen is when a node last said that it refuses the shard for its two histories.
