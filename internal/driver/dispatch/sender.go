@@ -1,10 +1,9 @@
 package dispatch
 
 import (
-	"runtime"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/driver/threads"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 )
 
@@ -23,7 +22,7 @@ type sender struct {
 }
 
 func (s *sender) beginStep(calls int) {
-	s.handOff = calls >= busyCalls && runtime.GOMAXPROCS(0) >= spareProcessors
+	s.handOff = calls >= busyCalls && threads.Processors() >= spareProcessors
 }
 
 // Send implements wire.Network.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/redis/conn"
 )
@@ -21,7 +22,7 @@ const (
 	linger = time.Second
 )
 
-// client drives one connection, and is its conn.Host. One goroutine reads its socket and another writes it.
+// client drives one connection, and is its conn.Host. Unless it is polled, one goroutine reads its socket and another writes it.
 // Whoever has an event gives the connection its turn, so a command passes through no further goroutine.
 type client struct {
 	server *server
@@ -29,6 +30,9 @@ type client struct {
 	socket net.Conn
 	meter  meter
 	stream net.Conn // the meter, or TLS over it
+	// polled is the socket if it can be used without waiting, which TLS does not allow. Due means that the crew has it queued.
+	polled *poller.Conn
+	due    atomic.Bool
 	// writeBegan is when the write under way did, or zero.
 	writeBegan    atomic.Int64
 	writeDeadline time.Time
@@ -41,6 +45,10 @@ type client struct {
 	timer  *time.Timer
 	wakeAt time.Duration
 	spare  []func()
+	// If it is polled, wanted is the read to make, and stuck is output that has been written up to stuckAt.
+	wanted  conn.Read
+	stuck   []byte
+	stuckAt int
 
 	// mail has the events that were posted during another's turn. So the router's goroutine never waits for a connection.
 	mailLock sync.Mutex
@@ -58,6 +66,10 @@ func newClient(s *server, id int64, socket net.Conn) *client {
 		c.stream, c.meter.records = tls.Server(c.stream, s.TLS), &records{}
 	}
 	c.conn = s.shared.Open(id, c)
+	if polled, ok := socket.(*poller.Conn); ok && poller.Notifies && s.TLS == nil {
+		c.polled, c.meter.polled = polled, polled
+		polled.OnInput(func() { s.crew.add(c) })
+	}
 	return c
 }
 
@@ -79,7 +91,9 @@ func (c *client) endTurn() {
 		if c.hasMail.Load() {
 			c.runMail()
 		}
-		c.carryOut(c.conn.Flush())
+		if wrote := c.carryOut(c.conn.Flush()); wrote {
+			continue
+		}
 		if c.turn.Unlock(); !c.hasMail.Load() || !c.turn.TryLock() {
 			return
 		}
@@ -99,33 +113,50 @@ func (c *client) runMail() {
 	clear(mail)
 }
 
-func (c *client) carryOut(state conn.State) {
+// carryOut reports whether it has written output, after which the connection may want more.
+func (c *client) carryOut(state conn.State) (wrote bool) {
 	switch {
 	case c.done:
-		return
+		return false
 	case state.Done:
-		c.done = true
+		if c.done = true; c.polled != nil {
+			c.leaveCrew()
+		}
 		close(c.reads)
 		if c.wakeWriter(); c.timer != nil {
 			c.timer.Stop()
 		}
-		return
+		return false
 	case state.Jammed && c.socket.Close() == nil: // which fails the write under way
 		c.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply, or a subscriber that has missed a message", "addr", c.socket.RemoteAddr(), "name", c.conn.Name())
 	}
 	if state.Read.Space != nil {
-		c.reads <- state.Read
+		c.wantRead(state.Read)
 	}
-	if state.Output {
+	if state.Output && c.polled == nil {
 		c.wakeWriter()
+	} else if state.Output && c.tryWrite() {
+		return true
 	}
-	if state.Wake >= c.wakeAt {
-		return
+	if state.Wake < c.wakeAt {
+		c.setTimer(state.Wake)
 	}
-	if c.wakeAt = state.Wake; c.timer == nil {
-		c.timer = time.AfterFunc(state.Wake-c.server.Mono(), c.tick)
+	return false
+}
+
+func (c *client) wantRead(read conn.Read) {
+	if c.polled == nil {
+		c.reads <- read
+	} else if c.wanted = read; c.polled.HasInput() {
+		c.server.crew.add(c)
+	}
+}
+
+func (c *client) setTimer(at time.Duration) {
+	if c.wakeAt = at; c.timer == nil {
+		c.timer = time.AfterFunc(at-c.server.Mono(), c.tick)
 	} else {
-		c.timer.Reset(state.Wake - c.server.Mono())
+		c.timer.Reset(at - c.server.Mono())
 	}
 }
 
@@ -143,12 +174,14 @@ func (c *client) tick() {
 	})
 }
 
-// Post implements conn.Host. Most events end in a reply, so a writer that waits takes the turn. The router's one goroutine is spared it.
+// Post implements conn.Host. Most events end in a reply, so the crew or a writer that waits takes the turn. The router's one goroutine is spared it.
 func (c *client) Post(event func()) {
 	c.mailLock.Lock()
 	c.mail = append(c.mail, event)
 	c.hasMail.Store(true)
-	if c.mailLock.Unlock(); c.writerWaits.Load() {
+	if c.mailLock.Unlock(); c.polled != nil {
+		c.server.crew.add(c)
+	} else if c.writerWaits.Load() {
 		c.wakeWriter()
 	} else if c.turn.TryLock() {
 		c.endTurn()
@@ -204,23 +237,41 @@ func (c *client) serve() {
 	reader.Wait()
 }
 
+// input is what one read has brought.
+type input struct {
+	n       int
+	arrival conn.Arrival
+	amid    bool
+	err     error
+}
+
+func (c *client) read(wanted conn.Read) input {
+	n, arrival, err := c.meter.readFrom(c.stream, wanted.Space)
+	arrival.At = c.server.Mono()
+	return input{n, arrival, wanted.Amid, err}
+}
+
 func (c *client) readInput() {
-	for read := range c.reads {
-		n, arrival, err := c.meter.readFrom(c.stream, read.Space)
-		if arrival.At = c.server.Mono(); n == 0 && err != nil {
-			c.endInput(err)
-			continue
+	for wanted := range c.reads {
+		in := c.read(wanted)
+		if in.n > 0 {
+			c.server.look(c.noteHeard(&in))
 		}
-		if n >= 2*conn.BacklogBytes && !c.conn.Blind() {
-			c.do(c.conn.Backlogged) // it may have emptied a full socket
-		}
-		c.noticeHangups(read.Amid)
-		c.do(func() {
-			c.conn.Receive(n, arrival)
-			c.conn.Handle()
-		})
+		c.take(&in)
 	}
 	_, _ = io.Copy(io.Discard, c.socket)
+}
+
+// take hands the connection its input, which must have been followed by a look.
+func (c *client) take(in *input) {
+	if in.n == 0 && in.err != nil {
+		c.endInput(in.err)
+		return
+	}
+	c.do(func() {
+		c.conn.Receive(in.n, in.arrival)
+		c.conn.Handle()
+	})
 }
 
 func (c *client) endInput(err error) {
@@ -228,7 +279,7 @@ func (c *client) endInput(err error) {
 		c.server.handshakes.Note(c.socket.RemoteAddr(), err)
 	}
 	c.do(func() {
-		if c.server.lastHeard.Load() != c.id { // see noticeHangups
+		if c.server.lastHeard.Load() != c.id { // see noteHeard
 			c.conn.HangUp()
 		}
 		c.conn.EndInput()
@@ -242,8 +293,14 @@ func (c *client) writeReplies() {
 		<-c.output
 		c.writerWaits.Store(false)
 		var out []byte
-		for c.do(func() { out, done = c.conn.Output(), c.done }); out != nil; {
-			err := c.write(out)
+		var from int
+		c.do(func() {
+			if out, from, done, c.stuck = c.stuck, c.stuckAt, c.done, nil; out == nil {
+				out, from = c.conn.Output(), 0
+			}
+		})
+		for ; out != nil; from = 0 {
+			err := c.write(out[from:])
 			if err != nil {
 				c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
@@ -116,6 +117,9 @@ func onSocket(socket net.Conn, do func(fd int)) (closed bool) {
 
 // unreadBytes returns how much input the kernel holds, or zero if it does not say.
 func unreadBytes(socket net.Conn) (n int) {
+	if polled, ok := socket.(*poller.Conn); ok {
+		return polled.Unread()
+	}
 	onSocket(socket, func(fd int) { n, _ = queuedBytes(fd, unix.SIOCINQ) })
 	return n
 }

@@ -61,16 +61,18 @@ func (s *server) lookPast(ports []*port, giveUpClosed func()) {
 	})
 }
 
-// noticeHangups is for after each read. That may be from a client that has closed another connection, whose own reader may not run for a while.
+// noteHeard returns whom to spare in the look that must follow each read. The input may be from a client that has closed another connection, whose own reader may not run for a while.
 //
 // This connection's own close is spared, for a client that only ends its input, unless the client may have gone on since: if another has been
 // heard after the last read (the kernel hides a close while a thread is in a system call on that socket), or the close was behind earlier reads.
-func (c *client) noticeHangups(amid bool) {
-	s, spare := c.server, c
-	if s.lastHeard.Swap(c.id) != c.id || amid || c.conn.Blind() {
-		spare = nil
+func (c *client) noteHeard(in *input) (spare *client) {
+	if in.n >= 2*conn.BacklogBytes && !c.conn.Blind() {
+		c.do(c.conn.Backlogged) // it may have emptied a full socket
 	}
-	s.look(spare)
+	if c.server.lastHeard.Swap(c.id) != c.id || in.amid || c.conn.Blind() {
+		return nil
+	}
+	return c
 }
 
 // closeLookout waits for any look that is under way. A connection may have a last one to come.

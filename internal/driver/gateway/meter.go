@@ -5,12 +5,15 @@ import (
 	"net"
 	"sync/atomic"
 
+	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
 // meter watches the bytes that are read from a socket, below any TLS. Only one goroutine at a time reads.
 type meter struct {
 	net.Conn
+	// polled, unless nil, is the same socket. A read then does not wait, and may bring nothing.
+	polled *poller.Conn
 	// segment is the payload of a full packet, or zero if that is unknown.
 	segment int
 	// records is nil without TLS.
@@ -22,8 +25,12 @@ type meter struct {
 	flowing bool
 }
 
-func (m *meter) Read(b []byte) (int, error) {
-	n, err := m.Conn.Read(b)
+func (m *meter) Read(b []byte) (n int, err error) {
+	if m.polled != nil {
+		n, err = m.polled.TryRead(b)
+	} else {
+		n, err = m.Conn.Read(b)
+	}
 	if n <= 0 {
 		return n, err
 	}

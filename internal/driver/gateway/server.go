@@ -109,6 +109,7 @@ type server struct {
 	started  time.Time
 	hangups  *hangups
 	lookout  lookout
+	crew     crew
 	ports    []*port
 	shortage chan struct{} // see Shortage
 	surveys  chan struct{} // has an item for each under way
@@ -170,6 +171,8 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		shortage: make(chan struct{}, 1), surveys: make(chan struct{}, maxSurveys),
 	}
 	defer s.closeLookout()
+	s.crew.serve = s.serveRound
+	defer s.crew.dismiss()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	s.shared = conn.New(s, conn.Options{
 		Backend: backend, Session: rand.Uint64(), Users: o.Users.Directory, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
@@ -227,7 +230,7 @@ func (s *server) accept(p *port) (c *client, err error) {
 		}
 	})
 	if overtakenAt != 0 {
-		s.lastHeard.Store(0) // so its own close counts: see noticeHangups
+		s.lastHeard.Store(0) // so its own close counts: see noteHeard
 		if c != nil {
 			c.do(func() { c.conn.Unwatched(overtakenAt) })
 		}

@@ -182,6 +182,9 @@ type Watch struct {
 	Readable, writable chan struct{}
 	// unusual means that an end, an error or urgent data has come. A short read then no longer shows that nothing is left.
 	unusual atomic.Bool
+	// While there is an onInput, news of input sets fresh and goes there, and not to Readable.
+	onInput atomic.Pointer[func()]
+	fresh   atomic.Bool
 	poller  *poller
 	fd      int
 }
@@ -219,8 +222,13 @@ func (w *Watch) notify(events uint32) {
 	if events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
 		w.unusual.Store(true)
 	}
-	if events != unix.EPOLLOUT {
+	switch call := w.onInput.Load(); {
+	case events == unix.EPOLLOUT:
+	case call == nil:
 		signal(w.Readable)
+	default:
+		w.fresh.Store(true)
+		(*call)()
 	}
 	if events != unix.EPOLLIN {
 		signal(w.writable)

@@ -20,3 +20,12 @@ func (*Conn) TryRead([]byte) (int, error) { return 0, nil }
 
 // TryWrite writes nothing.
 func (*Conn) TryWrite([]byte) (int, error) { return 0, nil }
+
+// Notifies says that OnInput does not work on this system.
+const Notifies = false
+
+// OnInput does nothing.
+func (*Conn) OnInput(func()) {}
+
+// HasInput is never true.
+func (*Conn) HasInput() bool { return false }

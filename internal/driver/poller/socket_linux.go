@@ -78,11 +78,8 @@ type direction struct {
 	mu sync.Mutex
 	// spent means that the kernel has had no more input, or no more room, and there was no news since.
 	spent bool
-	// These are one system call's arguments and results, kept to save allocations.
-	call  func(fd uintptr)
-	buf   []byte
-	n     uintptr
-	errno syscall.Errno
+	// trap and flags are those of its system call.
+	trap, flags uintptr
 }
 
 // Take takes over a connection, and closes Go's.
@@ -99,33 +96,31 @@ func Take(tcp *net.TCPConn) (*Conn, error) {
 }
 
 func (d *direction) init(news chan struct{}, trap, flags uintptr) {
-	d.news, d.call = news, func(fd uintptr) {
-		for d.errno = unix.EINTR; d.errno == unix.EINTR; {
-			d.n, _, d.errno = unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(d.buf))), uintptr(len(d.buf)), flags, 0, 0)
-		}
-	}
+	d.news, d.trap, d.flags = news, trap, flags
 }
 
 // try returns how much the kernel has given or taken without waiting. It needs the lock.
 func (d *direction) try(c *Conn, b []byte) (int, error) {
-	d.buf = b
-	closed := c.raw.Control(d.call)
-	switch d.buf = nil; {
-	case closed == nil && d.errno != 0 && d.errno != unix.EAGAIN:
-		return 0, d.errno // the kernel reports it only once, so a close meanwhile must not hide it
-	case closed != nil || c.Closed():
+	n, errno := uintptr(0), unix.EINTR
+	for errno == unix.EINTR && !c.Closed() {
+		n, _, errno = unix.RawSyscall6(d.trap, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), d.flags, 0, 0)
+	}
+	switch {
+	case errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR:
+		return 0, errno // the kernel reports it only once, so a close meanwhile must not hide it
+	case c.Closed():
 		return 0, net.ErrClosed
-	case d.errno == unix.EAGAIN:
+	case errno == unix.EAGAIN:
 		if d.spent = true; d == &c.out { // a socket takes too little at a time to be filled once a tick
 			pace.bytes.Add(int64(fullBatch * longestTick / shortestTick))
 		}
 		return 0, nil
-	case d.n == 0 && len(b) > 0:
+	case n == 0 && len(b) > 0:
 		return 0, io.EOF
 	}
-	pace.bytes.Add(int64(d.n))
-	d.spent = d == &c.in && int(d.n) < len(b) && !c.unusual.Load()
-	return int(d.n), nil
+	pace.bytes.Add(int64(n))
+	d.spent = d == &c.in && int(n) < len(b) && !c.unusual.Load()
+	return int(n), nil
 }
 
 // transfer waits until some of b has gone or come. It needs the lock.
@@ -173,7 +168,51 @@ func (c *Conn) Read(b []byte) (int, error) {
 func (c *Conn) TryRead(b []byte) (int, error) {
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()
-	return c.in.try(c, b)
+	c.fresh.Store(false)
+	n, err := c.in.try(c, b)
+	if !c.in.spent || err != nil {
+		c.fresh.Store(true)
+	}
+	return n, err
+}
+
+// Notifies says that OnInput works on this system.
+const Notifies = true
+
+// OnInput has a function called whenever input or its end may have come, also by Close. It must not block or call this package.
+// Meanwhile only TryRead may be used. Nil ends that.
+func (c *Conn) OnInput(call func()) {
+	if c.fresh.Store(true); call != nil {
+		c.onInput.Store(&call)
+	} else {
+		c.onInput.Store(nil)
+		signal(c.Readable)
+	}
+}
+
+// HasInput is for use with OnInput. It reports whether TryRead may bring anything.
+func (c *Conn) HasInput() bool { return c.fresh.Load() }
+
+// Unread returns how much input the kernel holds. It takes no lock, so beside a Close the figure may be anything.
+func (c *Conn) Unread() int {
+	var n int32
+	if !c.Closed() {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(c.fd), unix.SIOCINQ, uintptr(unsafe.Pointer(&n)))
+	}
+	return int(n)
+}
+
+// Close waits for the system calls under way, since those use the descriptor by its number.
+func (c *Conn) Close() error {
+	if c.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	c.Watch.Close()
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	return c.file.Close()
 }
 
 func (c *Conn) Write(b []byte) (n int, err error) {

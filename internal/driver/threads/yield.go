@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-func narrow() bool { return runtime.GOMAXPROCS(0) == 1 }
+func narrow() bool { return Processors() == 1 }
 
 // Gather is for a goroutine that was woken with work. On one processor it lets those run first
 // that the same wake-up has readied, so that it takes their work too.
