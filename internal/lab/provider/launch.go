@@ -93,7 +93,11 @@ func Launch(ctx context.Context, opts Options, say func(string)) (_ *Sim, err er
 		s.ClusterAddr = addrs[gateways]
 	}
 	err = errRefused
-	for _, isolation := range network.Isolations() {
+	isolations := network.Isolations()
+	if opts.Boxes.Several() { // no later one may make an overlay, and its refusal would hide why the first failed
+		isolations = isolations[:min(len(isolations), 1)]
+	}
+	for _, isolation := range isolations {
 		if errors.Is(err, errRefused) && !opts.NoNamespaces {
 			err = s.start(ctx, order{opts, addrs, true}, isolation, doors, say)
 		}
