@@ -35,7 +35,6 @@ func main() {
 	flag.StringVar(&trace.Node, "node", "", "with -trace: only this process, such as m4 or g0")
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
 	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")
-	flag.IntVar(&options.Splits, "splits", 0, "split up to this many shards in each seed")
 	step := flag.Uint64("step", 1, "run every so many seeds: 8 from seed 8 gives only sieges")
 	until := flag.String("until", "", "end a sweep once a check with this text in its name has failed")
 	var storms stormFlags

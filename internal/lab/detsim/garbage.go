@@ -196,5 +196,8 @@ func (w *world) awaitNoRows() {
 				fail(neverFreed, "%s stores %d bytes of shard %d, which has no keys", m.name, w.storedBytes(m, shard), shard)
 			}
 		}
+		if v, err := w.awaitWrite(shard, 0, []string{"_count"}); err == nil && v.Int != 0 {
+			fail("a shard miscounts its keys", "shard %d has none, and says %d", shard, v.Int)
+		}
 	}
 }

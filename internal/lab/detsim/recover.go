@@ -213,6 +213,7 @@ func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 func (w *world) rebuild(repair *admin.Repair) {
 	shard, from := repair.Shard(), &repair.Rebuild.Replica
 	l := w.ledger(shard)
+	w.noteRecoveredDepth(shard, repair.Rebuild.Depth)
 	missing := from.LastTerm < l.acked.term || from.LastIndex < l.acked.index
 	switch {
 	case repair.Loss == admin.NoLoss && missing:

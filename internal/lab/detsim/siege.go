@@ -55,6 +55,10 @@ type siegeScript struct {
 
 func (w *world) laySiege() {
 	w.loadBallast()
+	if w.splits.left > 0 {
+		w.splitAtRest()
+		w.awaitHealth("before a siege", healTime)
+	}
 	// Replacements come as the notice does, soon after the machine has gone, or only when all is over.
 	s := &siegeScript{world: w, hints: pick(w, 0, 0, 0, 0.5, 1), delay: pick(w, 0, 35*time.Second, time.Hour, time.Hour)}
 	w.setup.script(s)

@@ -114,7 +114,32 @@ func (w *world) noteDepth(shard cluster.ShardID, depth cluster.Depth) {
 		s.children, s.depths[child], s.left = append(s.children, child), w.spec.BornAt(child), s.left-1
 		w.ledger(child).inherit(w.ledger(shard))
 	}
-	s.depths[shard], w.owners = depth, w.owners.With(shard, depth)
+	s.depths[shard] = depth
+	w.setOwners(w.owners.With(shard, depth))
+}
+
+// noteRecoveredDepth lets a recovery bring back a whole only if no replica is left of the children that it does not know.
+func (w *world) noteRecoveredDepth(shard cluster.ShardID, depth cluster.Depth) {
+	s := &w.splits
+	if depth >= s.depths[shard] {
+		return
+	}
+	s.depths[shard] = depth
+	w.setOwners(w.owners.Undone(shard, depth))
+	s.children = slices.DeleteFunc(s.children, func(child cluster.ShardID) bool {
+		if w.owners.Has(child) {
+			return false
+		}
+		for _, m := range w.machinesWhere(func(m *machine) bool { return m.up() && m.replicas[child] != nil }) {
+			fail(twoOwners, "shard %d is rebuilt at depth %d, and %s has shard %d", shard, depth, m.name, child)
+		}
+		delete(s.depths, child)
+		return true
+	})
+}
+
+func (w *world) setOwners(owners cluster.Map) {
+	w.owners = owners
 	for _, k := range slices.Concat(w.traffic.keys, w.ballast) {
 		k.shard = w.shardOf(k.name)
 	}
