@@ -54,7 +54,14 @@ func (s Scope) forebears(child cluster.ShardID, byShard map[cluster.ShardID][]he
 	return found
 }
 
-// bearer returns one of those that is going to split, or nil. It does when its shard is rebuilt from it, or has a leader to follow.
+// unrepaired returns those whose shards live on. They will vote in the child, which may have been born in the middle of the inspection.
+func unrepaired(forebears []held, repairs []Repair) []held {
+	return slices.DeleteFunc(slices.Clone(forebears), func(h held) bool {
+		return slices.ContainsFunc(repairs, func(r Repair) bool { return r.Shard() == h.Shard })
+	})
+}
+
+// bearer returns a forebear that is going to split, or nil. It does when its shard is rebuilt from it, or has a leader to follow.
 func bearer(forebears []held, repairs []Repair) *held {
 	for i, h := range forebears {
 		at := slices.IndexFunc(repairs, func(r Repair) bool { return r.Shard() == h.Shard })

@@ -42,6 +42,9 @@ func TestARecoveryGivesEachHashOneOwner(t *testing.T) {
 		"the split is in a log": {
 			[]wire.Inspection{has(wire.ReplicaFacts{LastIndex: 6, Config: config(0), Later: []cluster.Config{config(1)}})}, "[0/1 on 1 8/1 unborn]",
 		},
+		"a shard splits between two answers": {
+			[]wire.Inspection{has(wire.ReplicaFacts{Config: config(0), HasLeader: true}), old(), has(wire.ReplicaFacts{Shard: 8, LastIndex: 6, Config: config(1)})}, "[]",
+		},
 		"a majority has no rows": {[]wire.Inspection{hollow(), hollow(), hollow()}, "[0/1 empty 8/1 empty]"},
 	} {
 		var survivors []Survivor

@@ -95,7 +95,8 @@ func Plan(scope Scope, survivors []Survivor) []Repair {
 		repair := Repair{Rebuild: highest(shard, replicas, floor), Loss: AllLost}
 		// A replica that is still waiting for its first copy has no configuration.
 		copies := slices.DeleteFunc(slices.Clone(replicas), func(h held) bool { return len(h.Config.Members) == 0 })
-		if len(copies) > 0 && canElect(slices.MaxFunc(copies, compareLogs), copies, replicas) {
+		forebears := scope.forebears(shard, byShard)
+		if len(copies) > 0 && canElect(slices.MaxFunc(copies, compareLogs), copies, slices.Concat(replicas, unrepaired(forebears, repairs))) {
 			continue
 		}
 		// A split that is only in some log may have committed.
@@ -109,7 +110,6 @@ func Plan(scope Scope, survivors []Survivor) []Repair {
 			for _, h := range slices.DeleteFunc(copies, isHollow) {
 				repair.Discards = append(repair.Discards, h.node)
 			}
-			forebears := scope.forebears(shard, byShard)
 			repair.Node = host(survivors, slices.Concat(replicas, forebears), turn)
 			if h := bearer(forebears, repairs); h != nil {
 				repair.Node, repair.Unborn, repair.Loss = h.node, true, SavedElsewhere
