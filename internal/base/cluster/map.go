@@ -22,6 +22,11 @@ var ErrSplit = errors.New("the shard has split")
 // Point returns a range of one hash, which no split can divide.
 func Point(hash uint64) HashRange { return HashRange{hash, hash} }
 
+// Serves reports whether a shard with this range takes work for some hashes: for one of its own, or for exactly all of them.
+func (r HashRange) Serves(hashes HashRange) bool {
+	return (hashes.First == hashes.Last && r.Has(hashes.First)) || r == hashes
+}
+
 // Span returns the keys of the rows that lie at those hashes.
 func (r HashRange) Span() rows.Span {
 	span := rows.Span{Lo: AppendRowPrefix(nil, r.First), Hi: []byte{dataRows + 1}}
@@ -102,9 +107,9 @@ func (m Map) At(hash uint64) *Range {
 // ShardOf returns the shard that owns a hash. The map must have shards.
 func (m Map) ShardOf(hash uint64) ShardID { return m.At(hash).Shard }
 
-// Serving returns the owner of a Point, or the shard whose range is exactly some wider one. That is nil if there is none.
+// Serving returns the shard that Serves some hashes, or nil.
 func (m Map) Serving(hashes HashRange) *Range {
-	if r := m.At(hashes.First); hashes.First == hashes.Last || r.HashRange == hashes {
+	if r := m.At(hashes.First); r.Serves(hashes) {
 		return r
 	}
 	return nil

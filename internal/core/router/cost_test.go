@@ -25,12 +25,18 @@ func (w *echoWorld) Send(to cluster.Contact, f *wire.Frame) {
 }
 
 func BenchmarkPlainWrite(b *testing.B) {
-	for _, shards := range []uint32{256, 200_000} {
-		b.Run(fmt.Sprint(shards), func(b *testing.B) {
+	for shards, depth := range map[uint32]cluster.Depth{256: 0, 200_000: 0, 200: 10} {
+		b.Run(fmt.Sprint(shards, " at depth ", depth), func(b *testing.B) {
 			w, random := &echoWorld{world: newWorld(b, shards)}, rand.New(rand.NewPCG(1, 2))
 			w.answers.Header = wire.Header{Cluster: w.spec.ID, From: 1, To: session, Wall: w.running()}
 			w.router, w.wake = New(Options{Session: session, Seeds: []string{"node2"}}, w, random), w.now
 			w.run(10 * ms)
+			for id := range cluster.ShardID(shards << depth) {
+				w.router.routes.takePlanned([]wire.Route{{Shard: id, Depth: depth, Term: 1, Leader: 1, Voters: []cluster.NodeID{1, 2, 3, 4, 5}}})
+			}
+			for part := range uint64(1 << 21) { // as after a few seconds of traffic
+				w.router.routes.serving(cluster.Point(part << 43))
+			}
 			r, body, open := w.router, []byte("body"), 0
 			done := func(result Result) {
 				if open--; result.Err != nil {

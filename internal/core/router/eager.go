@@ -42,7 +42,7 @@ func (r *Router) saveFences() {
 		})
 		for _, id := range e.shards {
 			if r.routes.shards[id].writes.first == nil { // any other would do as well
-				c := r.open(r.routes.emptyWrite(id), r.routes.rangeOf(id))
+				c := r.open(r.routes.emptyWrite(id), r.routes.shards[id])
 				c.eager = true
 				r.start(c)
 			}

@@ -9,7 +9,10 @@ import (
 
 // shard is what the router knows of one shard.
 type shard struct {
-	id cluster.ShardID
+	// hashes and depth are as in the map. One that the map has lost has no hashes.
+	hashes cluster.HashRange
+	depth  cluster.Depth
+	id     cluster.ShardID
 	// cell is that of its last known leader.
 	cell *cell
 	// leader is the best opinion so far, or zero. It was given in term.

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"math/bits"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -16,7 +18,28 @@ var ErrRegroup = refusal(OnMap, cluster.ErrSplit.Error())
 
 func (d *directory) setOwners(owners cluster.Map) {
 	d.owners, d.shards = owners, append(d.shards, make([]*shard, max(owners.IDs()-len(d.shards), 0))...)
+	if len(d.byHash) < owners.Len() {
+		parts := int(d.spec.Shards) // so that they end where shards do
+		for parts < owners.Len() {
+			parts *= 4
+		}
+		d.byHash = make([]*shard, parts)
+	}
 	d.published.Store(&owners)
+}
+
+// serving is cluster.Map.Serving.
+func (d *directory) serving(hashes cluster.HashRange) *shard {
+	part, _ := bits.Mul64(hashes.First, uint64(len(d.byHash)))
+	if s := d.byHash[part]; s != nil && s.hashes.Serves(hashes) {
+		return s
+	}
+	r := d.owners.Serving(hashes)
+	if r == nil {
+		return nil
+	}
+	d.byHash[part] = d.shards[r.Shard]
+	return d.byHash[part]
 }
 
 // learnDepth takes in that a shard has reached a depth, and reports whether there is such a shard.
@@ -30,6 +53,7 @@ func (d *directory) learnDepth(id cluster.ShardID, depth cluster.Depth) bool {
 		if d.shards[part.Shard] == nil {
 			d.shards[part.Shard] = d.shards[whole.Shard].child(part.Shard)
 		}
+		d.shards[part.Shard].hashes, d.shards[part.Shard].depth = part.HashRange, part.Depth
 	}
 	return d.owners.Has(id)
 }
@@ -38,13 +62,13 @@ func (d *directory) learnDepth(id cluster.ShardID, depth cluster.Depth) bool {
 // If the word is merely old, the router is told of the split again.
 func (d *directory) forgetLostSplits(route *wire.Route) {
 	if route.Epoch >= cluster.RecoveryLeap && route.Depth < d.owners.Range(route.Shard).Depth && d.spec.Valid(route.Shard, route.Depth) {
+		whole := d.spec.Hashes(route.Shard, route.Depth)
+		for part := range d.owners.Over(whole) {
+			d.shards[part.Shard].hashes = cluster.HashRange{First: 1}
+		}
+		d.shards[route.Shard].hashes, d.shards[route.Shard].depth = whole, route.Depth
 		d.setOwners(d.owners.Undone(route.Shard, route.Depth))
 	}
-}
-
-// rangeOf is for the router's own calls, which keep to a shard even if that has been forgotten.
-func (d *directory) rangeOf(id cluster.ShardID) *cluster.Range {
-	return &cluster.Range{Shard: id, Depth: d.owners.Range(id).Depth}
 }
 
 // child returns the best guess at a shard that comes from this one. A router that is still fetching
@@ -66,7 +90,7 @@ func (r *Router) followSplit(c *call, reply *wire.Reply) bool {
 	r.routes.learnDepth(c.Shard, reply.Depth)
 	c.detach()
 	c.uncertain, c.abandoned = false, nil
-	to := r.routes.owners.Serving(c.Hashes())
+	to := r.routes.serving(c.Hashes())
 	switch {
 	case c.givenUp:
 		r.fail(c, callerLeft)
