@@ -20,3 +20,12 @@ func TestAnUnprovedReadAsksOneVoter(t *testing.T) {
 		t.Errorf("with its own zone dead it got %+v", result)
 	}
 }
+
+func TestABriefReadIsServedByItsLeader(t *testing.T) {
+	w := pollWorld(t)
+	var got Result
+	w.step(func() { w.router.Submit(Call{Brief: true, Body: []byte("body"), Done: func(r Result) { got = r }}) })
+	if w.run(w.delay); len(got.Body) != 1 || got.Body[0] != byte(w.leader) || len(w.requests) != 3 {
+		t.Errorf("it got %+v by %d requests", got, len(w.requests))
+	}
+}

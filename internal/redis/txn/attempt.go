@@ -21,8 +21,6 @@ type attempt struct {
 	retreat
 	// locking means that it takes locks, and holdsLocks that it has some.
 	locking, holdsLocks bool
-	// follows means that the ends of other trains have ridden with it.
-	follows bool
 	// ahead is how many came before it in the longest queue, when it drew its ticket at drewAt.
 	ahead  int
 	drewAt time.Duration
@@ -317,7 +315,6 @@ func (a *attempt) lock(kind wire.StepKind, p *part, body []byte, alone bool, tak
 			step.Shards = a.others()
 		}
 		rides = a.stream.c.load(p.shard, &step)
-		a.follows = a.follows || rides != nil
 		return step.Append(nil)
 	}
 	q.take = func(r router.Result) {
@@ -470,7 +467,7 @@ func (a *attempt) check(p *part, body []byte) ask {
 	if a.locking {
 		body = command.Peek(body)
 	}
-	return a.read(p, body, func(reply []byte) {
+	q := a.read(p, body, func(reply []byte) {
 		if v, _ := command.Reply(reply); v.Int != 1 {
 			if c := a.stream.c; a.locking {
 				c.crowded.keep(p.shard, c.mono()+remembered)
@@ -478,6 +475,8 @@ func (a *attempt) check(p *part, body []byte) ask {
 			a.changed()
 		}
 	})
+	q.Brief = true
+	return q
 }
 
 // dense reports whether a train visits so many of the shards that another soon follows it to each.
@@ -488,7 +487,7 @@ func (a *attempt) dense() bool {
 // commit ends an attempt whose tries are all saved.
 func (a *attempt) commit() {
 	c := a.stream.c
-	crowded, everywhere := c.crowded.at(c.mono()), a.plan.all != nil || (a.follows && a.dense())
+	crowded, everywhere := c.crowded.at(c.mono()), c.offersRides(len(a.logged())) || a.plan.all != nil
 	a.disarm()
 	a.gather()
 	c.owe(a.step.ID, a.logged(), func(shard cluster.ShardID) bool { return everywhere || crowded(shard) })

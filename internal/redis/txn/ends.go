@@ -50,6 +50,9 @@ type ends struct {
 	byShard map[cluster.ShardID][]*due
 	// changed are those that may have to go alone now.
 	changed []*due
+	// recent is about how many dues there were in the linger before countedAt.
+	recent    float64
+	countedAt time.Duration
 }
 
 // step returns what the shard can be sent now, or zero.
@@ -146,6 +149,16 @@ func (c *Coordinator) owe(id wire.TxnID, parts []*part, hurried func(cluster.Sha
 		})
 		c.sendEnds()
 	})
+}
+
+// offersRides counts a train's dues, and reports whether trains have lately come to each shard twice within linger. Most dues can then wait for one.
+func (c *Coordinator) offersRides(dues int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, now := &c.ends, c.mono()
+	before := e.recent * float64(linger) / float64(linger+now-e.countedAt)
+	e.recent, e.countedAt = before+float64(dues), now
+	return before >= 2*float64(c.backend.Map().Len())
 }
 
 // owesUnlocking reports whether a shard may still have locks of a train that has committed.

@@ -41,3 +41,19 @@ func TestACrowdedTrainWaitsForTheLastOnesClients(t *testing.T) {
 		w.atRest()
 	})
 }
+
+// Narrow trains go round the shards, so that each is visited every few milliseconds.
+func TestCommitsRideWhereTrainsAreFrequent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trains, width = 400, 4
+		w := newTimedWorld(t, 32)
+		k, writes := w.keysApart(32), w.delay()
+		for i := range trains {
+			w.value(one(append([]string{"del"}, k[i*width%len(k):][:width]...)...))
+		}
+		if writes.Load() > trains*(width+2) {
+			t.Errorf("they took %d writes", writes.Load())
+		}
+		w.atRest()
+	})
+}

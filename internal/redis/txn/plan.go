@@ -208,6 +208,13 @@ func newPlan(owners cluster.Map, items []*item) *plan {
 		return p
 	}
 	p.checkable = true
+	p.share(items)
+	return p
+}
+
+// share adds requests to a plan whose commands are not computed.
+func (p *plan) share(items []*item) {
+	owners := p.owners
 	for _, it := range items {
 		p.checkable = p.checkable && len(it.Watches) == 0
 		for key, token := range command.WatchedKeys(it.Watches) {
@@ -218,7 +225,6 @@ func newPlan(owners cluster.Map, items []*item) *plan {
 			p.add(owners, it, &it.commands[i])
 		}
 	}
-	return p
 }
 
 // compute adds requests to a plan whose commands are computed. Each is one of those.

@@ -102,7 +102,7 @@ func (a *attempt) board() {
 		if a.takeOn(t); a.plan.all != nil {
 			a.plan.compute(owners, a.items[had:])
 		} else {
-			a.plan = newPlan(owners, a.items) // which keeps the parts that it had in their places
+			a.plan.share(a.items[had:])
 		}
 		a.visits = append(a.visits, make([]visit, len(a.plan.parts)-len(a.visits))...)
 		a.chooseLogged()

@@ -65,7 +65,7 @@ func (j *job) arrive() {
 		j.locks = true // by itself it would find that key changed
 	}
 	j.awaitShards(func() {
-		if t, leaves := j.stream.c.yard.join(j, j.load(), j.stream.c.backend.Map().Len()); leaves && t.needsCarrier() {
+		if t, leaves := j.stream.c.yard.join(j, j.load(), j.stream.c.backend.Map()); leaves && t.needsCarrier() {
 			s := j.stream.c.NewStream()
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -113,7 +113,7 @@ func (j *job) staleness() error {
 // carry makes a new stream's job the carrier of a train.
 func (s *Stream) carry(t *train) *job {
 	r := &run{}
-	r.job = &job{stream: s, run: r, began: s.c.mono(), locks: t.locking}
+	r.job = &job{stream: s, run: r, began: s.c.mono(), locks: t.locking, plan: t.plan}
 	r.done = func([]Result) {
 		for _, member := range r.members {
 			member.stream.handle(func() { member.alight(r.job) })

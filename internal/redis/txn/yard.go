@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -56,6 +57,8 @@ type train struct {
 	ahead  int
 	behind []*train
 	left   bool
+	// plan, unless it is nil, was made as its members came. So the shards need not wait for that once the train ahead has ended.
+	plan *plan
 }
 
 // yard has a Coordinator's trains.
@@ -87,10 +90,10 @@ func (y *yard) holdsAny(j *job) bool {
 }
 
 // join puts a job in a train, and reports whether that leaves now.
-func (y *yard) join(j *job, l *load, shards int) (t *train, leaves bool) {
+func (y *yard) join(j *job, l *load, owners cluster.Map) (t *train, leaves bool) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	y.room = max(2*shards, leastRoom)
+	y.room = max(2*owners.Len(), leastRoom)
 	var ahead []*train
 	for _, key := range l.keys {
 		if other := y.last[key]; other != nil && !slices.Contains(ahead, other) {
@@ -116,8 +119,13 @@ func (y *yard) join(j *job, l *load, shards int) (t *train, leaves bool) {
 	if leaves {
 		y.letGo(t)
 	} else if fresh {
-		y.forming[l.class] = t
+		y.forming[l.class], t.plan = t, newPlan(owners, nil)
 		y.review(t)
+	}
+	if t.plan == nil || t.computed || t.alone || j.items[0].mapVersion != t.plan.owners.Version() {
+		t.plan = nil
+	} else {
+		t.plan.share(j.items)
 	}
 	return t, leaves
 }

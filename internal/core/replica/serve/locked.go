@@ -162,6 +162,19 @@ func (l *Leader) finishReadAtEnd(q *request, call *eval.Call, reply []byte) {
 		l.openBatch(l.claimed.loggedTime(call))
 	}
 	l.shard.logPanic(call)
-	l.answerOnceSaved(q, reply, l.End())
-	l.shard.group.Touch() // an entry of hints is now waited for
+	awaited := l.awaitedBy(q, call)
+	if l.answerOnceSaved(q, reply, awaited); awaited < l.End() {
+		l.glanced = l.End()
+	}
+	l.shard.group.Touch() // an entry of hints may now be waited for
+}
+
+// awaitedBy returns the entry that must be saved before a request at the end of the log is answered.
+// A glance need not wait for one that has only hints: their trains have committed, so any leader will show the same rows.
+// It does if they delete a row, which its check would otherwise take for a later change.
+func (l *Leader) awaitedBy(q *request, call *eval.Call) uint64 {
+	if q.glances && len(l.batch) == l.hinted && l.tip.deleted <= l.last && call.Expired <= l.shard.ledger.Time {
+		return l.last
+	}
+	return l.End()
 }

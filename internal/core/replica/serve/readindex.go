@@ -12,8 +12,12 @@ import (
 func (l *Leader) read(q *request) {
 	l.requests++
 	if step := wire.DecodeStep(q.Body); step != nil && step.Kind == wire.Glance {
-		q.Body = step.Body
-		l.evaluateRead(q, l.front.time)
+		if q.Body, q.glances = step.Body, true; l.glanced <= l.saved {
+			l.evaluateRead(q, l.front.time)
+		} else { // or it would find older rows than its script has fetched
+			l.awaitSaved(q, l.glanced, true)
+			l.shard.group.Touch()
+		}
 		return
 	}
 	q.until = l.office.NextRound()

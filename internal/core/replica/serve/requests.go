@@ -41,6 +41,8 @@ type request struct {
 	// riders came with the step. Ridden means that they have been taken, and rides that this is one.
 	riders        []wire.Step
 	ridden, rides bool
+	// glances means that it is a read whose reply will be checked.
+	glances bool
 	// wait is set once it has met a lock.
 	wait *lockWait
 }

@@ -40,6 +40,8 @@ type writes struct {
 	staging    entry.Staging
 	// hinted is the length of the entry if it has only what gateways have hinted at.
 	hinted int
+	// glanced is the last such entry that a glance has seen.
+	glanced uint64
 	// stamps counts those given out since the last entry.
 	stamps uint16
 
@@ -90,7 +92,7 @@ func (l *Leader) write(q *request) {
 // prepareRequest sets up a call for a request that is to see the end of the log, and returns what to evaluate.
 func (l *Leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
 	l.prepareWrite(call)
-	if q.delivery != nil {
+	if call.Index = l.awaitedBy(q, call); q.delivery != nil {
 		call.Parcel = &q.delivery.Parcel
 	}
 	call.Writable, call.Outwaited = q.Write, q.wait != nil && q.wait.outwaited
