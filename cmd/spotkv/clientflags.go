@@ -28,13 +28,22 @@ func (f *clientFlags) access() (dial loadgen.DialFunc, password string, err erro
 	}
 	config := &tls.Config{ServerName: f.TLSServerName}
 	if f.TLSCA != "" {
-		text, err := os.ReadFile(f.TLSCA)
-		if err != nil {
-			return nil, "", fmt.Errorf("read --tls-ca: %w", err)
-		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(text) {
-			return nil, "", fmt.Errorf("--tls-ca: %s has no PEM certificate", f.TLSCA)
+		if config.RootCAs, err = readAuthorities("--tls-ca", f.TLSCA); err != nil {
+			return nil, "", err
 		}
 	}
 	return (&tls.Dialer{Config: config}).DialContext, password, nil
+}
+
+// readAuthorities reads the certificates in the file that a flag names.
+func readAuthorities(flag, path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", flag, err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s: %s has no PEM certificate", flag, path)
+	}
+	return pool, nil
 }

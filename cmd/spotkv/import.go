@@ -15,17 +15,23 @@ import (
 )
 
 type importCommand struct {
-	From            []string `required:"" sep:"none" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey, on this machine. For a cluster, name the file of every shard."`
+	From            []string `sep:"none" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey, on this machine. For a cluster, name the file of every shard."`
 	More            []string `arg:"" optional:"" name:"file" help:"More files, so that --from move-*.rdb works."`
 	SkipUnsupported bool     `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
 	Partial         bool     `help:"Import files that are of only some shards of a cluster."`
+	followFlags
 	loadFlags
-	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard'"`
+	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard or a live source'"`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
 	if err := errors.Join(c.loadFlags.check(), c.transferFlags.check()); err != nil {
 		return err
+	}
+	if len(c.Follow) > 0 || c.Events || c.Compare || c.CutOver || c.WritesStopped || c.Abandon {
+		return c.runLive(ctx)
+	} else if len(c.From) == 0 {
+		return errors.New("--from or --follow is required")
 	}
 	c.Parallel = new(given(c.Parallel, 64)) // a file's keys are in no order, so each shard has only a few at a time
 	var target backup.Cluster

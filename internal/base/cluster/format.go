@@ -22,6 +22,7 @@ const Format5 Format = 5
 //   - scripts that carry their user's rights
 //   - the atlas's word on growth, and cells that are added
 //   - packed reports
+//   - shards that are shut while they follow another server
 //   - splits: the depth in configurations, requests and routes, and tables that several shards share
 //   - commands across shards that run beside their data, and scripts that use undeclared tags
 //   - commits and acknowledgements that go by way of a relay

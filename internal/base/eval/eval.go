@@ -116,6 +116,8 @@ type Call struct {
 	// Notify is the Kinds of the shard's Notifying. Parcel is nil unless the request is its Body.
 	Notify uint16
 	Parcel *Parcel
+	// Shut means that the shard follows another server. It then takes no client's write, and no key is garbage.
+	Shut bool
 	// Now is the shard's time.
 	Now cluster.Millis
 	// Unsure means that Now may trail, so that no lifetime may begin by it. It is never so for a write.
@@ -201,6 +203,7 @@ type Effects struct {
 	StoredBytes int64
 	// Dead means that a collection has joined the queue of deleted ones.
 	Dead bool
+	Door Door
 	// NextExpiry is the earliest expiry time that the request stored, or zero.
 	NextExpiry cluster.Millis
 	// Expired is the latest expiry time of any key that the request took for

@@ -39,6 +39,7 @@ func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionSte
 		}
 	}
 	if step.Last {
+		follower{v.x}.bequeath(rowHash(d.Middle))
 		v.divideCounts()
 	}
 	v.x.Call = nil

@@ -187,7 +187,7 @@ func restoreKey(x *request, args Args) error {
 		return err
 	}
 	if e.shift(x.Ahead - x.Lead); ttl != 0 {
-		if expiry <= x.Now {
+		if expiry <= lapsedUntil(x) {
 			// Nothing is kept, but only storing the value shows whether a member comes twice.
 			before, trial := x.mark(), h
 			if err := x.saveEntry(&trial, &e); err != nil {

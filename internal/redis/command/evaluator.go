@@ -78,6 +78,8 @@ type request struct {
 	rights    knownRights
 	// sharing is nil outside a transaction across shards.
 	sharing *sharing
+	// following is set while a follower's commands run.
+	following bool
 	// keyChanges are those whose events have yet to be emitted.
 	keyChanges []keyChange
 
@@ -192,6 +194,9 @@ func (x *request) run(spec *Spec, args Args) error {
 	}
 	if spec.Has(Write) && !x.Writable {
 		return errReadOnly
+	}
+	if x.Shut && spec.Has(Write) && !x.following && !spec.passesDoor() {
+		return ErrShut
 	}
 	if x.Lane == eval.Inline && (spec.Has(Script) || spec.Name == "_load") {
 		if keys, _ := spec.KeysIn(args); len(keys) > 0 {

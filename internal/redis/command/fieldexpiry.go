@@ -53,7 +53,7 @@ func (c *collection) fieldExpiry(field []byte) (at cluster.Millis, exists bool) 
 
 // expireField gives a field that exists an expiry, or removes it if that time has come.
 func (c *collection) expireField(field []byte, at cluster.Millis) (reply int64, err error) {
-	if at <= c.x.Now {
+	if at <= lapsedUntil(c.x) {
 		c.drop(field)
 		return replyDeleted, nil
 	}
@@ -161,7 +161,7 @@ func parseFieldOptions(args Args, allowed []string, step int) (o fieldOptions, e
 func (o *fieldOptions) retime(c *collection, name, byDefault string) (func(field []byte) error, error) {
 	if o.time != nil {
 		at, err := c.x.parseFieldTime(name, o.time, timeUnits[o.lifetime])
-		o.over = at <= c.x.Now
+		o.over = at <= lapsedUntil(c.x)
 		return func(field []byte) error {
 			_, err := c.expireField(field, at)
 			return err

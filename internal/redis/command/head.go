@@ -225,6 +225,9 @@ func (x *request) scan(span rows.Span, visit func(key, value []byte) bool) {
 
 // expired reports whether a time has come, and notes that the reply relies on it.
 func (x *request) expired(expiry cluster.Millis) bool {
+	if x.following {
+		return false
+	}
 	noted := expiry
 	if m := x.image(); m != nil {
 		noted = shifted(expiry, -m.shift)
@@ -318,7 +321,7 @@ func (x *request) addBytes(n int) {
 
 // saveUntil saves a key with a new expiry, or removes it if that time has come.
 func (x *request) saveUntil(h *head, expiry cluster.Millis) {
-	if expiry > x.Now {
+	if expiry > lapsedUntil(x) {
 		h.expiry = expiry
 		x.save(h)
 	} else if h.stored.kind != absent {

@@ -189,7 +189,7 @@ func (c *collection) hasLapsed(name []byte) bool {
 		return false
 	}
 	at, expires := c.score(name)
-	return expires && at <= score(c.x.Now)
+	return expires && at <= score(lapsedUntil(c.x))
 }
 
 // get returns a field's value, or says whether a set has a member.

@@ -112,8 +112,9 @@ func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) (f eval.
 	}
 	f.Next = x.walk(from, to, limit, func(h *head) {
 		x.work += h.size / sweptBytes
-		if due := h.gone() || x.expired(h.nextExpiry()); due && x.Locks != nil && x.lockedOut(h.appendKey(nil)) {
+		if due := h.gone() || x.expired(h.nextExpiry()); due && (spared(x, h) || (x.Locks != nil && x.lockedOut(h.appendKey(nil)))) {
 			x.NextExpiry = cluster.Earliest(x.NextExpiry, x.Now) // for the next pass
+			f.KeptBytes += int64(h.size)
 		} else if due {
 			f.Garbage = append(f.Garbage, eval.Garbage{Row: h.appendKey(nil), Shared: x.sharedWith(h)})
 		} else {
@@ -165,7 +166,7 @@ func (s *sweeper) room() int {
 // remove reports whether it is done with some garbage. A write may have come since that was found.
 func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 	x, h := s.x, parseHead(g.Row)
-	if x.lockedOut(g.Row) {
+	if spared(x, &h) || x.lockedOut(g.Row) {
 		x.NextExpiry = cluster.Earliest(x.NextExpiry, x.Now)
 		return true
 	}

@@ -85,26 +85,37 @@ func flushStep(x *request, args Args) error {
 	if len(args) == 2 && (keyCounts{x}).census()[x.db].Keys == 0 {
 		return x.bulk(nil)
 	}
+	next, err := removeSome(x, args[1], func(h *head) bool {
+		all := len(args) > 2
+		return (h.class == keyRows && h.db == x.db) || (all && h.lockable() && !h.inExchange())
+	})
+	if err != nil {
+		return err
+	} else if next == nil {
+		keyCounts{x}.clear()
+	}
+	return x.bulk(next)
+}
+
+// removeSome takes one step of removing the heads that are chosen. It returns where to go on, or nil.
+func removeSome(x *request, from []byte, chosen func(*head) bool) ([]byte, error) {
 	var keys []head
-	next := x.walk(args[1], x.Span.Hi, stepKeys, func(h *head) {
-		if all := len(args) > 2; h.stored.kind != absent && ((h.class == keyRows && h.db == x.db) || (all && h.lockable() && !h.inExchange())) {
+	next := x.walk(from, x.Span.Hi, stepKeys, func(h *head) {
+		if h.stored.kind != absent && chosen(h) {
 			keys = append(keys, h.detach())
 		}
 	})
 	stop := x.work + stepKeys
 	for i := range keys {
 		if x.work >= stop || x.Tx.Size() > scanBytes {
-			return x.bulk(keys[i].appendKey(nil))
+			return keys[i].appendKey(nil), nil
 		}
 		if err := x.checkLock(keys[i].appendKey(nil)); err != nil {
-			return err
+			return nil, err
 		}
 		x.remove(&keys[i])
 	}
-	if next == nil {
-		keyCounts{x}.clear()
-	}
-	return x.bulk(next)
+	return next, nil
 }
 
 // detach copies what remove needs, so that a head outlives its visit.

@@ -99,6 +99,7 @@ type Visitor struct {
 	Swept  func(nextExpiry cluster.Millis)
 	Place  func(row []byte)
 	Outbox func(OutboxChange)
+	Door   func(eval.Door)
 	Step   func(*wire.Step)
 }
 
@@ -127,6 +128,8 @@ func ReadChanges(data []byte, visit Visitor) error {
 			give(visit.Swept, cluster.Millis(r.Uint()))
 		case itemOutbox:
 			give(visit.Outbox, readOutbox(&r))
+		case itemDoor:
+			give(visit.Door, eval.Door(r.Uint()))
 		case itemPlace:
 			give(visit.Place, r.Bytes())
 		case itemStep:

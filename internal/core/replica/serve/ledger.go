@@ -33,6 +33,8 @@ type Ledger struct {
 	Place []byte `cbor:",omitempty"`
 	// Outbox is nil unless keyspace events are wanted, or some are unsent.
 	Outbox *Outbox `cbor:",omitempty"`
+	// Shut is eval.Call.Shut.
+	Shut bool `cbor:",omitempty"`
 	// deleted is an index after which no entry has deleted a row.
 	deleted uint64
 }
@@ -101,6 +103,7 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 		Outbox: func(c entry.OutboxChange) {
 			l.Outbox = l.Outbox.apply(c, e.GetTerm(), e.GetIndex())
 		},
+		Door:  func(d eval.Door) { l.Shut = d.Leaves(l.Shut) },
 		Swept: func(next cluster.Millis) { l.NextExpiry = next },
 		Record: func(r dedup.Record) {
 			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.

@@ -224,7 +224,7 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 
 func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = s.span, max(at.Time, now), at.Keys, at.NextExpiry
-	call.Notify = at.Outbox.kinds()
+	call.Notify, call.Shut = at.Outbox.kinds(), at.Shut
 	call.Clock, call.Lead, call.Format = &s.clock, s.front.lead, s.front.host.ClusterFormat()
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), s.group.Applied(), at.deleted
 	call.Stored, call.Unsure = s.group.Stored(), s.front.unsure
@@ -272,6 +272,7 @@ func (l *Leader) addChanges(call *eval.Call) {
 	l.front.resized.Note(l.shard.id, call.Resized)
 	l.sweep.note(&call.Effects)
 	l.forwarding.note(&call.Effects)
+	l.batch, l.tip.Shut = entry.AppendDoor(l.batch, call.Door), call.Door.Leaves(l.tip.Shut)
 	l.batch = entry.AppendTotals(l.batch, &call.Effects)
 	l.batchBytes += call.Tx.Size()
 }

@@ -41,6 +41,7 @@ func (s *Shard) halve(whole cluster.HashRange) *Shard {
 	child := NewShard(upper)
 	child.Rows, child.Keys, child.Bytes, child.Lead, child.Format = rows.Merge(rows.NewLayer(), s.Rows.Within(child.Span)), d.AllKeys(), d.Bytes, s.Lead, s.Format
 	child.stamp, child.deleted, child.due, child.outbox.Notifying = s.stamp, s.stamp, s.due, s.outbox.Notifying
+	child.shut = s.shut
 	s.Span, s.Rows, s.Keys, s.Bytes = lower.Span(), rows.Merge(rows.NewLayer(), s.Rows.Within(lower.Span())), s.Keys-child.Keys, s.Bytes-child.Bytes
 	return child
 }

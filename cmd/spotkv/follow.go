@@ -1,0 +1,169 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/spotkv/spotkv/internal/driver/credentials"
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/follow"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+const (
+	sourcePasswordVariable = "SPOTKV_SOURCE_PASSWORD"
+	// followParallel is high, since a round has only a few changes for each shard.
+	followParallel = 256
+)
+
+// followFlags are those of an import from a live server.
+type followFlags struct {
+	Follow             []string `sep:"none" placeholder:"redis://HOST:PORT" help:"Copy a live Redis or Valkey into an empty cluster, and keep up with it until it is cut over. Any one server will do. rediss:// is TLS, and USER@ names a user."`
+	Events             bool     `help:"Follow by keyspace events and DUMP, for a source that refuses PSYNC. This misses writes that have no event, and starts over after any break."`
+	Compare            bool     `xor:"step" help:"Beside a running follower: compare every key of both sides."`
+	CutOver            bool     `xor:"step" help:"Beside a running follower: compare, stop the source's writes, wait for the last, and open the cluster."`
+	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only wait for the last and open the cluster."`
+	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`
+	SourcePasswordFile string   `placeholder:"FILE" help:"The source's password, unless it is in SPOTKV_SOURCE_PASSWORD."`
+	SourceCA           string   `name:"source-ca" placeholder:"FILE" help:"The PEM certificates to trust for the source, in place of the system's."`
+	SourceCert         string   `and:"source-pair" placeholder:"FILE" help:"A PEM certificate to show to the source."`
+	SourceKey          string   `and:"source-pair" placeholder:"FILE" help:"That certificate's key."`
+}
+
+func (f *followFlags) source() (s follow.Source, err error) {
+	if s, err = follow.ParseSource(f.Follow); err != nil {
+		return s, err
+	} else if s.TLS == nil && f.SourceCA+f.SourceCert != "" {
+		return s, errors.New("--source-ca and --source-cert need a rediss:// source")
+	}
+	if f.SourceCA != "" {
+		if s.TLS.RootCAs, err = readAuthorities("--source-ca", f.SourceCA); err != nil {
+			return s, err
+		}
+	}
+	if f.SourceCert != "" {
+		pair, err := tls.LoadX509KeyPair(f.SourceCert, f.SourceKey)
+		if err != nil {
+			return s, fmt.Errorf("read --source-cert and --source-key: %w", err)
+		}
+		s.TLS.Certificates = []tls.Certificate{pair}
+	}
+	s.Password, err = credentials.First(f.SourcePasswordFile, sourcePasswordVariable)
+	return s, err
+}
+
+func (c *importCommand) checkLive() error {
+	switch {
+	case len(c.From)+len(c.More)+len(c.Match) > 0 || c.SkipUnsupported || c.Partial || c.VerifyOnly || c.Existing != backup.Refuse || c.RateMB != nil:
+		return errors.New("a follow copies all of a server into an empty cluster, and takes no file, --match, --skip-unsupported, --partial, --verify-only, --existing or --rate-mb")
+	case len(c.Follow) == 0 && !c.Abandon:
+		return errors.New("--follow must name the source")
+	case c.WritesStopped && !c.CutOver:
+		return errors.New("--writes-stopped goes with --cut-over")
+	}
+	return nil
+}
+
+func (c *importCommand) runLive(ctx context.Context) error {
+	if err := c.checkLive(); err != nil {
+		return err
+	}
+	from, err := c.source()
+	if err != nil {
+		return err
+	}
+	session, err := dialCluster(ctx, c.Seed, c.SecretFile)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	to := &follow.Target{Cluster: session, Parallel: given(c.Parallel, followParallel), Patience: c.Patience, Tell: func(news string) { fmt.Fprintln(os.Stderr, news) }}
+	switch {
+	case c.Abandon:
+		if err = follow.Abandon(ctx, to); err == nil {
+			fmt.Println("The follow is abandoned, and the cluster takes writes. It keeps its keys, which may lack any of the source's writes.")
+		}
+	case c.Compare:
+		var v follow.Verdict
+		if v, err = follow.Compare(ctx, from, to); err == nil {
+			printVerdict(v)
+		}
+	case c.CutOver:
+		err = cutOver(ctx, from, to, c.WritesStopped)
+	default:
+		err = keepUp(ctx, &follow.Follower{From: from, To: to, Events: c.Events, Afresh: c.Afresh})
+	}
+	return err
+}
+
+func printVerdict(v follow.Verdict) {
+	fmt.Printf("Compared %s keys, and none differs.\n", humanize.Comma(int64(v.Keys)))
+	if v.Busy > 0 {
+		fmt.Printf("%d were written during every look. A cut-over compares those once writes have stopped.\n", v.Busy)
+	}
+	if v.Rough > 0 {
+		fmt.Printf("%d are too large for DUMP, and were compared only by type, length and expiry.\n", v.Rough)
+	}
+}
+
+func cutOver(ctx context.Context, from follow.Source, to *follow.Target, writesStopped bool) error {
+	o, err := follow.CutOver(ctx, from, to, writesStopped)
+	if errors.Is(err, follow.ErrNoFence) {
+		return fmt.Errorf("%w\nRun --compare, stop the writers or take away their rights, and then pass --cut-over --writes-stopped. CLIENT PAUSE will not do", err)
+	} else if err != nil {
+		return err
+	}
+	if o.Stopped > 0 {
+		printVerdict(o.Verdict)
+		fmt.Printf("Writes were stopped for %.2f s. The source refuses them until it restarts.\n", o.Stopped.Seconds())
+	}
+	fmt.Println("The cluster takes writes. Point the application at the gateways.")
+	return nil
+}
+
+// keepUp runs a follower, and prints its status at intervals.
+func keepUp(ctx context.Context, f *follow.Follower) error {
+	ended := make(chan error)
+	go func() { ended <- f.Run(ctx) }()
+	for started, ticks := time.Now(), time.Tick(progressInterval); ; {
+		select {
+		case err := <-ended:
+			if err == nil {
+				fmt.Println("The follow has been cut over or abandoned.")
+				return nil
+			} else if ctx.Err() != nil {
+				err = errors.New("interrupted")
+			}
+			return fmt.Errorf("%w%s", err, adviceAfter(err, f.Status()))
+		case <-ticks:
+			if s, elapsed := f.Status(), time.Since(started).Round(time.Second); s.Copying > 0 {
+				fmt.Printf("%6v  copying %d of %d masters: %s keys so far\n", elapsed, s.Copying, s.Parts, humanize.Comma(s.Loaded))
+			} else if s.Parts > 0 {
+				fmt.Printf("%6v  following: lag %.1f s\n", elapsed, s.Lag.Seconds())
+			}
+		}
+	}
+}
+
+func adviceAfter(err error, s follow.Status) string {
+	const shut = "\nThe cluster stays shut until --cut-over or --abandon. "
+	switch {
+	case errors.Is(err, command.ErrFollowEnded):
+		return "\nThat --cut-over or --abandon was cut short: run it again"
+	case s.Parts == 0 || errors.Is(err, command.ErrSuperseded):
+		return ""
+	case errors.Is(err, follow.ErrNoPSYNC):
+		return shut + "Allow PSYNC and REPLCONF, or pass --events, which promises less"
+	case errors.Is(err, follow.ErrSlotMoved):
+		return shut + "Once the slots are at rest, run this again with --afresh"
+	case errors.Is(err, follow.ErrUnsupported):
+		return shut + "Once the source does without that, run this again with --afresh"
+	}
+	return shut + "Run this again to go on, or with --afresh to start over"
+}

@@ -1,0 +1,284 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// A key is read from the source, and from the cluster once that has caught up with that moment. If the two differ,
+// it may only have been written in between, so it is a suspect until they are found equal.
+
+const (
+	// comparedKeys are read before each wait for the cluster.
+	comparedKeys = 20_000
+	// maxSuspects bounds those that are left after looking again.
+	maxSuspects = 200_000
+	// A suspect differs once neither side has changed in sureLooks looks.
+	sureLooks = 8
+	// stalledAfter is how long a follower may make no progress before it is taken for stopped.
+	stalledAfter = 20 * time.Second
+	// tellEvery lies between two words on a comparison's progress.
+	tellEvery = 5 * time.Second
+)
+
+// ErrNotFollowing means that the cluster is open.
+var ErrNotFollowing = errors.New("the cluster follows nothing")
+
+// Verdict is what a comparison has found.
+type Verdict struct {
+	// Keys counts those that the source listed. Rough ones were too large to compare by more than type, length and expiry.
+	Keys, Rough int
+	// Busy ones were written during every look.
+	Busy int
+}
+
+// suspect is how a key was last found, and how often in a row.
+type suspect struct {
+	theirs, ours digest
+	looks        int
+}
+
+// comparison is a session with both sides.
+type comparison struct {
+	Verdict
+	to       *Target
+	pact     command.Pact
+	plan     plan
+	families []*family
+	// partOf has each slot's index in families.
+	partOf   [command.RedisSlots]uint16
+	suspects map[key]suspect
+	// unseen are keys that wait for their first look.
+	unseen []key
+	toldAt time.Time
+}
+
+// Compare checks every key of both sides while a follower runs. Keys that differ are an error.
+func Compare(ctx context.Context, from Source, to *Target) (Verdict, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	c, err := newComparison(ctx, from, to)
+	if err != nil {
+		return Verdict{}, err
+	}
+	err = c.all(ctx)
+	return c.Verdict, err
+}
+
+// newComparison makes connections that end with ctx.
+func newComparison(ctx context.Context, from Source, to *Target) (c *comparison, err error) {
+	c = &comparison{to: to, suspects: map[key]suspect{}, toldAt: time.Now()}
+	if c.pact, c.plan, err = to.planned(ctx); err != nil {
+		return nil, err
+	} else if c.pact.Stage != command.Following || len(c.plan.Parts) == 0 {
+		return nil, ErrNotFollowing
+	}
+	for i, p := range c.plan.Parts {
+		f, err := from.find(ctx, &p)
+		if err != nil {
+			return nil, err
+		}
+		c.families = append(c.families, f)
+		for slot, slots := 0, slotSet(p.Slots); slot < command.RedisSlots; slot++ {
+			if slots.Has(slot) {
+				c.partOf[slot] = uint16(i)
+			}
+		}
+	}
+	return c, c.catchUp(ctx)
+}
+
+// catchUp waits until the cluster has all that the source has now.
+func (c *comparison) catchUp(ctx context.Context) (err error) {
+	for i, f := range c.families {
+		if f.master.standing, err = f.master.conn.standing(); err != nil {
+			return err
+		} else if err := f.master.serves(c.plan.Parts[i].Slots); err != nil {
+			return err
+		}
+	}
+	for i, moved, offset := 0, time.Now(), int64(0); err == nil; err = pause(ctx, roundPause/2) {
+		pact, now, err := c.to.planned(ctx)
+		if err != nil {
+			return err
+		} else if pact.Job != c.pact.Job || pact.Stage != command.Following || now.Events != c.plan.Events || len(now.Parts) != len(c.families) {
+			return errors.New("the follow has ended, or begun afresh")
+		}
+		for ; i < len(now.Parts); i++ {
+			if p, m := &now.Parts[i], c.families[i].master; !p.Copied {
+				return fmt.Errorf("the keys of %s are still being copied", m.addr)
+			} else if p.History != m.history || p.Offset < m.mark(now.Events) {
+				break
+			}
+		}
+		switch {
+		case i == len(now.Parts):
+			c.pact = pact
+			return nil
+		case now.Parts[i].Offset != offset:
+			moved, offset = time.Now(), now.Parts[i].Offset
+		case time.Since(moved) > stalledAfter:
+			return fmt.Errorf("the cluster has got nothing from %s for %v: is the follower running?", c.families[i].master.addr, stalledAfter)
+		}
+	}
+	return err
+}
+
+// atSource gives each master those of some keys that are its own.
+func (c *comparison) atSource(keys []key, do func(*conn, []key) error) error {
+	shares := make([][]key, len(c.families))
+	for _, k := range keys {
+		part := c.partOf[command.RedisSlot([]byte(k.name))]
+		shares[part] = append(shares[part], k)
+	}
+	for i, share := range shares {
+		slices.SortFunc(share, func(a, b key) int { return int(a.db) - int(b.db) })
+		if err := do(c.families[i].master.conn, share); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// look compares some keys once, and brings the suspects up to date.
+func (c *comparison) look(ctx context.Context, keys []key) error {
+	theirs := make(map[key]digest, len(keys))
+	if err := c.atSource(keys, func(master *conn, share []key) error {
+		return master.dump(share, func(k key, e *command.Entry) error {
+			theirs[k] = digestOf(e)
+			return context.Cause(ctx)
+		})
+	}); err != nil {
+		return err
+	} else if err := c.catchUp(ctx); err != nil {
+		return err
+	}
+	ours, err := c.to.digests(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for k, d := range theirs {
+		switch s := c.suspects[k]; {
+		case d.matches(ours[k]):
+			if delete(c.suspects, k); ours[k].rough {
+				c.Rough++
+			}
+		case s.theirs.matches(d) && s.ours.matches(ours[k]):
+			c.suspects[k] = suspect{s.theirs, s.ours, s.looks + 1}
+		default:
+			c.suspects[k] = suspect{d, ours[k], 1}
+		}
+	}
+	return nil
+}
+
+// lookAgain looks at the suspects up to so many times.
+func (c *comparison) lookAgain(ctx context.Context, times int) error {
+	for range times {
+		for some := range slices.Chunk(slices.Collect(maps.Keys(c.suspects)), comparedKeys) {
+			if err := c.look(ctx, some); err != nil {
+				return err
+			}
+		}
+	}
+	c.Busy = len(c.suspects)
+	return nil
+}
+
+// differences names the suspects that were the same in so many looks.
+func (c *comparison) differences(looks int) error {
+	var names []string
+	for k, s := range c.suspects {
+		if s.looks >= looks {
+			names = append(names, k.String())
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		return fmt.Errorf("the two sides differ in at least %d keys, such as %v", len(names), names[:min(len(names), 10)])
+	}
+	return nil
+}
+
+// sift leaves only the suspects that are busy.
+func (c *comparison) sift(ctx context.Context) error {
+	if err := c.lookAgain(ctx, sureLooks); err != nil {
+		return err
+	} else if err := c.differences(sureLooks); err != nil || len(c.suspects) <= maxSuspects/2 {
+		return err
+	}
+	return fmt.Errorf("%d keys change too often to be compared", len(c.suspects))
+}
+
+// queue has some keys looked at, as soon as at least so many wait.
+func (c *comparison) queue(ctx context.Context, keys []key, atLeast int) error {
+	if c.unseen = append(c.unseen, keys...); len(c.unseen) < atLeast {
+		return nil
+	}
+	err := c.look(ctx, c.unseen)
+	if c.unseen = nil; time.Since(c.toldAt) > tellEvery {
+		c.toldAt = time.Now()
+		c.to.tellf("Compared %d keys.", c.Keys)
+	}
+	if err != nil || len(c.suspects) < maxSuspects {
+		return err
+	}
+	return c.sift(ctx)
+}
+
+// all compares the source's keys, and those that only the cluster has.
+func (c *comparison) all(ctx context.Context) error {
+	for _, f := range c.families {
+		if err := f.master.scan(func(keys []key) error {
+			c.Keys += len(keys)
+			return c.queue(ctx, keys, comparedKeys)
+		}); err != nil {
+			return err
+		}
+	}
+	if err := c.to.scan(ctx, func(keys []key) error {
+		var extra []key
+		if err := c.atSource(keys, func(master *conn, share []key) error {
+			return master.askEach(share, []string{"EXISTS"}, func(k key, replies []resp.Value) error {
+				if replies[0].Int == 0 {
+					extra = append(extra, k)
+				}
+				return nil
+			})
+		}); err != nil {
+			return err
+		}
+		return c.queue(ctx, extra, comparedKeys)
+	}); err != nil {
+		return err
+	} else if err := c.queue(ctx, nil, 1); err != nil {
+		return err
+	}
+	return c.sift(ctx)
+}
+
+// scan visits the cluster's keys, a page at a time.
+func (t *Target) scan(ctx context.Context, visit func([]key) error) error {
+	census, err := t.keyspace(ctx, 0).Census(false)
+	for db := range command.DB(command.Databases) {
+		for cursor, more := uint64(0), census[db].Keys > 0; more && err == nil; more = cursor != 0 {
+			var names command.Args
+			cursor, names, err = t.keyspace(ctx, db).Scan(command.Words(strconv.FormatUint(cursor, 10), "count", strconv.Itoa(2*pipelineKeys)))
+			keys := make([]key, len(names))
+			for i, name := range names {
+				keys[i] = key{db, string(name)}
+			}
+			if err == nil {
+				err = visit(keys)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+// Package follow keeps a cluster equal to a live Redis or Valkey, compares the two, and moves the writes over.
+//
+// All that must last is in the cluster: each shard has a command.Pact, and one has the plan. So the follower may be
+// killed, and started again anywhere. The commands that compare and cut over are processes of their own, which watch the plan.
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+const (
+	// roundPause lets changes gather between two rounds, and lies between two saves of the plan.
+	roundPause = 25 * time.Millisecond
+	// nonceBits are the low bits of a runner's number, which tell apart two that start at once.
+	nonceBits = 32
+)
+
+// plan is what a follower keeps in the home shard.
+type plan struct {
+	Job    uint64
+	Events bool
+	Parts  []Part
+}
+
+// Part is one master's share of a source, whichever server is that master.
+type Part struct {
+	// Slots are spelt as by CLUSTER NODES.
+	Slots string
+	// Addrs are its latest master, and then other servers that it has had.
+	Addrs []string
+	// History is that master's replication id.
+	History string
+	// Copied means that every shard has all up to the Checkpoint. With events, its Offset is the master's time.
+	Copied bool
+	Checkpoint
+}
+
+// meet notes who the master is.
+func (p *Part) meet(master string, replicas []string) {
+	var addrs []string
+	for _, addr := range slices.Concat([]string{master}, replicas, p.Addrs) {
+		if len(addrs) < maxAddrs && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	p.Addrs = addrs
+}
+
+// Follower copies a source, and keeps up with it.
+type Follower struct {
+	From Source
+	To   *Target
+	// Events uses keyspace events and DUMP in place of PSYNC, for a source that refuses that. It is off unless asked
+	// for, since some writes have no event, and every break starts the copy over. See journal/following.md.
+	Events bool
+	// Afresh copies everything again, though an earlier run could be resumed.
+	Afresh bool
+
+	runner uint64
+	// loaded counts the keys of the copies.
+	loaded atomic.Int64
+	saving sync.Mutex
+
+	mu   sync.Mutex
+	plan plan
+	lags []lag
+}
+
+// Run follows until that is cut over or abandoned, and then returns nil. After an error the cluster may still be shut.
+func (f *Follower) Run(ctx context.Context) error {
+	positions, err := f.begin(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for i, position := range positions {
+		group.Go(func() error { return (&tracker{f, i}).run(ctx, position) })
+	}
+	group.Go(func() (err error) {
+		for err == nil {
+			if err = pause(ctx, roundPause); err == nil {
+				err = f.save(ctx)
+			}
+		}
+		return err
+	})
+	if err := group.Wait(); !errors.Is(err, command.ErrFollowEnded) {
+		return err
+	}
+	return nil
+}
+
+// begin settles the plan, and returns the last position that any shard has of each part.
+func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
+	pact, p, err := f.To.planned(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if pact.Stage == command.Open || f.Afresh || p.Events != f.Events || len(p.Parts) == 0 {
+		if p.Parts, err = f.From.parts(ctx); err != nil {
+			return nil, err
+		}
+	}
+	pact, positions, err := f.To.shut(ctx, pact, len(p.Parts))
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	f.runner, f.plan, f.lags = pact.Runner, plan{pact.Job, f.Events, p.Parts}, make([]lag, len(p.Parts))
+	f.mu.Unlock()
+	return positions, f.save(ctx)
+}
+
+// shut makes a new runner the only writer of every shard, given the home's pact. It returns that runner's, and each part's last position.
+func (t *Target) shut(ctx context.Context, last command.Pact, parts int) (command.Pact, []uint64, error) {
+	pact := command.Pact{Job: last.Job, Runner: (last.Runner>>nonceBits+1)<<nonceBits | rand.Uint64N(1<<nonceBits), Stage: command.Following}
+	if last.Stage == command.Open {
+		pact.Job = pact.Runner
+		if keys, err := t.keyspace(ctx, 0).Count(); err != nil {
+			return pact, nil, err
+		} else if keys > 0 {
+			return pact, nil, command.ErrHoldsKeys
+		}
+	}
+	if _, err := t.ask(ctx, home, true, pact.Enter()); err != nil {
+		return pact, nil, err
+	}
+	var mu sync.Mutex
+	positions := make([]uint64, parts)
+	err := t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		v, err := t.ask(ctx, shard, true, pact.Enter())
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		own := command.DecodePact(v.Text).Positions
+		for i := range min(parts, len(own)) {
+			positions[i] = max(positions[i], own[i])
+		}
+		return nil
+	})
+	if err != nil {
+		err = unfinished(err)
+	}
+	return pact, positions, err
+}
+
+// save stores the plan as it is now. That is also how an idle follower learns of its end.
+func (f *Follower) save(ctx context.Context) error {
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	f.mu.Lock()
+	encoded := codec.Marshal(&f.plan)
+	f.mu.Unlock()
+	_, err := f.To.ask(ctx, home, true, command.Author{Runner: f.runner}.SavePlan(encoded))
+	return err
+}
+
+// Status is how far a Follower has got.
+type Status struct {
+	// Copying of the Parts have yet to be copied whole. Loaded counts the keys of all copies so far.
+	Parts, Copying int
+	Loaded         int64
+	// Lag is the time since the cluster last had all that the source had.
+	Lag time.Duration
+}
+
+// Status may be called while Run is under way.
+func (f *Follower) Status() Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := Status{Parts: len(f.plan.Parts), Loaded: f.loaded.Load()}
+	for i, p := range f.plan.Parts {
+		if !p.Copied {
+			s.Copying++
+		} else {
+			s.Lag = max(s.Lag, f.lags[i].at(time.Now(), p.Offset))
+		}
+	}
+	return s
+}
+
+func (t *Target) tellf(format string, args ...any) { t.Tell(fmt.Sprintf(format, args...)) }

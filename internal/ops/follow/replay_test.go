@@ -1,0 +1,238 @@
+package follow
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// bench is a cluster in memory that follows streams from a test.
+type bench struct {
+	*Target
+	t      *testing.T
+	shards *commandtest.Cluster
+}
+
+func newBench(t *testing.T, shards int) *bench {
+	c := commandtest.NewCluster(shards)
+	return &bench{&Target{Cluster: c, Parallel: 4, Patience: time.Hour, Tell: func(string) {}}, t, c}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("got the error %v, want one with %q", err, text)
+	}
+}
+
+// start returns a new run, which is at the stream's beginning.
+func (b *bench) start() *replayer {
+	pact, _, err := b.planned(b.t.Context())
+	must(b.t, err)
+	pact, positions, err := b.shut(b.t.Context(), pact, 1)
+	must(b.t, err)
+	return &replayer{sink: newSink(b.Target, command.Author{Runner: pact.Runner}, 0), slots: slotSet(allSlots), doubtful: positions[0]}
+}
+
+func (b *bench) play(r *replayer, lines ...string) error {
+	var stream []byte
+	for _, line := range lines {
+		stream = resp.AppendCommand(stream, strings.Fields(line)...)
+	}
+	in := bytes.NewReader(stream)
+	err := r.replay(b.t.Context(), bufio.NewReader(in), func() bool { return in.Len() == 0 }, func(Checkpoint) {})
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// want sends a client's command.
+func (b *bench) want(line, reply string) {
+	b.t.Helper()
+	args := command.Words(strings.Fields(line)...)
+	got, err := b.call(b.t.Context(), cluster.Point(cluster.Hash(args[1])), true, command.Body(args))
+	if must(b.t, err); !strings.HasPrefix(strings.Join(strings.Fields(string(got)), " ")+" ", reply+" ") {
+		b.t.Fatalf("%s: got %q, want %q", line, got, reply)
+	}
+}
+
+func (b *bench) sweep() {
+	b.shards.Shard(0).Sweep(cluster.Millis(time.Now().UnixMilli()), nil, 1000)
+}
+
+// history returns random commands as a master would pass them on, and the digests of their keys, from one plain shard.
+func history(t *testing.T, random *rand.Rand) (lines []string, keys []key, want map[key]digest) {
+	forms := []string{
+		"incr n#", "append t# x", "mset t# a t# b t# c", "del t# s#", "rpush l# # #", "sadd s# # #", "zincrby z# 1 #", "hincrby h# # 1",
+		"rpoplpush l# l#", "lmove l# l# left right", "smove s# s# #", "rename h# h#", "copy z# z# replace", "sunionstore s# s# s#",
+		"zunionstore z# 2 z# s#", "rpush l#" + strings.Repeat(" #", 600), "rename l# l#",
+	}
+	plain := newBench(t, 1)
+	for len(lines) < 250 {
+		line := strings.Map(func(c rune) rune {
+			if c == '#' {
+				return '0' + random.Int32N(8)
+			}
+			return c
+		}, forms[random.IntN(len(forms))])
+		v, err := plain.ask(t.Context(), home, true, command.Words(strings.Fields(line)...))
+		if err == nil && v.Kind != resp.Nil && (v.Int != 0 || !strings.HasPrefix(line, "smove") && !strings.HasPrefix(line, "copy")) {
+			lines = append(lines, line)
+		}
+	}
+	for i := range 6 * 8 {
+		keys = append(keys, key{name: fmt.Sprintf("%c%d", "ntlszh"[i/8], i%8)})
+	}
+	want, err := plain.digests(t.Context(), keys)
+	must(t, err)
+	return lines, keys, want
+}
+
+func TestEachChangeAppliesOnceThroughKillsAndSplits(t *testing.T) {
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			random, b := rand.New(rand.NewPCG(seed, 0)), newBench(t, 4)
+			lines, keys, want := history(t, random)
+			var left atomic.Int64
+			killed := errors.New("killed")
+			b.shards.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				n := left.Add(-1)
+				if n <= 0 {
+					return router.Result{Err: killed}
+				} else if n%50 == 0 {
+					b.shards.Split(call.To.First)
+				}
+				if result := apply(); n%7 != 0 {
+					return result
+				}
+				return router.Result{Err: router.ErrUnknown}
+			}
+			for err, calls := killed, int64(0); err != nil; synctest.Wait() {
+				left.Store(1 << 40)
+				r := b.start()
+				calls += 20 + random.Int64N(40)
+				left.Store(calls)
+				if err = b.play(r, lines...); err != nil && !errors.Is(err, killed) {
+					t.Fatalf("got %v, want the run to end only by its kill", err)
+				}
+			}
+			left.Store(1 << 40)
+			got, err := b.digests(t.Context(), keys)
+			must(t, err)
+			for _, k := range keys {
+				if got[k] != want[k] {
+					t.Errorf("seed %d: %v is %+v, want %+v", seed, k, got[k], want[k])
+				}
+			}
+		})
+	}
+}
+
+func TestNothingExpiresUntilTheClusterOpens(t *testing.T) {
+	b := newBench(t, 1)
+	r := b.start()
+	must(t, b.play(r, "set session s pxat 5", "hset cart a 1 b 2", "pexpireat cart 5", "hset timed a 1", "hpexpireat timed 5 fields 1 a", "set gone 1 pxat 5"))
+	b.sweep()
+	must(t, b.play(r, "persist session", "hset cart c 3", "persist cart", "hpersist timed fields 1 a"))
+	b.want("set session other", "-READONLY")
+	b.want("eval return(1) 0", "-READONLY")
+	must(t, Abandon(t.Context(), b.Target))
+	if b.sweep(); b.shards.Shard(0).Keys != 3 {
+		t.Errorf("got %d keys, want 3", b.shards.Shard(0).Keys)
+	}
+	b.want("append session s", ":2")
+	b.want("hlen cart", ":3")
+	b.want("hlen timed", ":1")
+}
+
+func TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd(t *testing.T) {
+	b := newBench(t, 1)
+	first, second := b.start(), b.start()
+	wantError(t, b.play(first, "incr n"), "taken over")
+	must(t, b.play(second, "incr n"))
+	pact, _, err := b.planned(t.Context())
+	must(t, err)
+	b.shards.Split(0)
+	for i := range 40 {
+		b.want(fmt.Sprint("incr k", i), "-READONLY")
+	}
+	var split atomic.Bool
+	b.shards.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+		if call.To.First > 0 && !split.Swap(true) { // while the others open
+			b.shards.Split(0)
+		}
+		return apply()
+	}
+	must(t, Abandon(t.Context(), b.Target))
+	wantError(t, b.play(second, "incr n"), "cut over or abandoned")
+	_, _, err = b.shut(t.Context(), pact, 1)
+	wantError(t, err, "cut over or abandoned")
+	for i := range 40 {
+		b.want(fmt.Sprint("incr k", i), ":1")
+	}
+	b.want("incr n", ":2")
+	wantError(t, Abandon(t.Context(), b.Target), "follows nothing")
+	pact.Stage = command.Open
+	_, _, err = b.shut(t.Context(), pact, 1)
+	wantError(t, err, "needs an empty one")
+}
+
+func TestACutOverNeverOpensAHalfMadeCopy(t *testing.T) {
+	b := newBench(t, 1)
+	runner := b.start().author.Runner
+	f := &Follower{To: b.Target, runner: runner, plan: plan{Job: runner, Parts: []Part{{Copied: true}}}, lags: []lag{nil}}
+	must(t, (&tracker{f, 0}).forget(t.Context(), "new"))
+	wantError(t, b.takeOver(t.Context(), command.Pact{Job: runner}), "new copy")
+	wantError(t, f.save(t.Context()), "cut over or abandoned")
+	b.want("incr n", "-READONLY")
+	must(t, Abandon(t.Context(), b.Target))
+	b.want("incr n", ":1")
+}
+
+func TestAFlushTakesOnlyItsOwnKeysAndOnlyOnce(t *testing.T) {
+	b := newBench(t, 2)
+	lines := []string{"set a 1", "select 2", "set a 1", "flushdb", "incr b", "move b 0"}
+	must(t, b.play(b.start(), lines[:5]...))
+	r := b.start()
+	must(t, b.play(r, lines...))
+	b.want("get a", "$1 1")
+	b.want("get b", "$1 1")
+	r.slots = slotSet(fmt.Sprint(command.RedisSlot([]byte("a"))))
+	must(t, b.play(r, "flushall"))
+	b.want("exists a", ":0")
+	b.want("exists b", ":1")
+	wantError(t, b.play(r, "del b"), "slot 3300")
+}
+
+func TestWhatCannotBeFollowedIsNamed(t *testing.T) {
+	for line, want := range map[string]string{
+		"PFADD visitors 1": `["PFADD" "visitors"]`, "swapdb 0 1": "swapdb", "select 16": `["select" "16"]`, "function load x": "function",
+		"lset list 0 x": `["lset" "list"] in database 0`, "cluster setslot 7 node x": "resharded",
+		"set large " + strings.Repeat("x", command.MaxValueBytes+1): `["set" "large"]`,
+	} {
+		b := newBench(t, 1)
+		wantError(t, b.play(b.start(), "ping", "xadd s maxlen = 5 limit 9 1-1 limit 2", "xtrim s minid = 0-1 limit 9", line), want)
+	}
+}

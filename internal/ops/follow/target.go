@@ -1,0 +1,144 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// retryPause lies between two tries of anything.
+const retryPause = 100 * time.Millisecond
+
+// home addresses the shard that keeps the plan. A follow begins there, and its end is decided there.
+var home = cluster.Point(0)
+
+// Cluster takes requests to shards, as a dispatch.Dispatcher does.
+type Cluster interface {
+	Spec() cluster.Spec
+	Map() cluster.Map
+	Submit(calls ...router.Call)
+}
+
+// Target is the cluster that follows.
+type Target struct {
+	Cluster
+	// Parallel is how many shards are asked at once, at least one.
+	Parallel int
+	// Patience is how long a shard, or a master of the source, may be unavailable.
+	Patience time.Duration
+	// Tell is given what an operator should know meanwhile. It must be safe for concurrent use.
+	Tell func(news string)
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(d):
+		return nil
+	}
+}
+
+// call sends a request, which must be safe to repeat, until it is answered or its range has split.
+func (t *Target) call(ctx context.Context, to cluster.HashRange, write bool, body []byte) ([]byte, error) {
+	for began := time.Now(); ctx.Err() == nil; _ = pause(ctx, retryPause) {
+		done := make(chan router.Result, 1)
+		t.Submit(router.Call{To: to, Write: write, AtLeader: true, Body: body, Done: func(r router.Result) { done <- r }})
+		select {
+		case <-ctx.Done():
+		case r := <-done:
+			if errors.Is(r.Err, cluster.ErrSplit) || (!errors.Is(r.Err, router.ErrNotApplied) && !errors.Is(r.Err, router.ErrUnknown)) {
+				return r.Body, r.Err
+			} else if time.Since(began) >= t.Patience {
+				return nil, fmt.Errorf("gave up on shard %d after %v: %w", t.Map().ShardOf(to.First), t.Patience, r.Err)
+			}
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (t *Target) ask(ctx context.Context, to cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+	reply, err := t.call(ctx, to, write, command.Body(args))
+	if err != nil {
+		return resp.Value{}, err
+	}
+	return command.Reply(reply)
+}
+
+// keyspace reads the keys as the follower sees them.
+func (t *Target) keyspace(ctx context.Context, db command.DB) command.Keyspace {
+	return command.Keyspace{Map: t.Map, DB: db, Ask: func(to cluster.HashRange, _ bool, args command.Args) (resp.Value, error) {
+		return t.ask(ctx, to, false, command.Timeless(args))
+	}}
+}
+
+// eachShard does something for shards that tile the hashes.
+func (t *Target) eachShard(ctx context.Context, do func(context.Context, cluster.HashRange) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(t.Parallel)
+	for r := range t.Map().Over(cluster.AllHashes) {
+		group.Go(func() error {
+			return cluster.Cover(t.Map, r.HashRange, func(shard cluster.Range) error { return do(ctx, shard.HashRange) })
+		})
+	}
+	return group.Wait()
+}
+
+// byShard gives each shard's items, in their order, to do. If that meets a split, each half gets its own again.
+func byShard[T any](ctx context.Context, t *Target, items []T, hash func(T) uint64, do func(context.Context, cluster.HashRange, []T) error) error {
+	owners, shares := t.Map(), map[cluster.HashRange][]T{}
+	for _, item := range items {
+		shard := owners.At(hash(item)).HashRange
+		shares[shard] = append(shares[shard], item)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(t.Parallel)
+	for shard, share := range shares {
+		group.Go(func() error {
+			if err := do(ctx, shard, share); !errors.Is(err, cluster.ErrSplit) {
+				return err
+			}
+			return byShard(ctx, t, share, hash, do)
+		})
+	}
+	return group.Wait()
+}
+
+// halving does something for some items, or if a shard refuses that, for each half in turn: together they may pass a limit.
+func halving[T any](items []T, do func([]T) error) error {
+	err := do(items)
+	if _, refused := errors.AsType[resp.Error](err); !refused || len(items) == 1 {
+		return err
+	} else if err := halving(items[:len(items)/2], do); err != nil {
+		return err
+	}
+	return halving(items[len(items)/2:], do)
+}
+
+// planned returns the home's pact, and the plan if it is of that job.
+func (t *Target) planned(ctx context.Context) (pact command.Pact, p plan, err error) {
+	v, err := t.ask(ctx, home, false, command.PlanArgs())
+	if _, refused := errors.AsType[resp.Error](err); refused {
+		return pact, p, fmt.Errorf("following needs every node to be upgraded: %w", err)
+	} else if err != nil {
+		return pact, p, err
+	} else if len(v.Items) != 2 {
+		return pact, p, resp.ErrMalformed
+	}
+	if pact = command.DecodePact(v.Items[0].Text); len(v.Items[1].Text) > 0 {
+		err = codec.Unmarshal(v.Items[1].Text, &p)
+	}
+	if p.Job != pact.Job {
+		p = plan{}
+	}
+	return pact, p, err
+}

@@ -1,0 +1,30 @@
+package mutants
+
+import "testing"
+
+// These bugs make a cluster differ from the server that it follows.
+func TestFollowingMutants(t *testing.T) {
+	t.Parallel()
+	const follow, shard = "ops/follow", "redis/command/following.go"
+	once := catcher{follow, "^TestEachChangeAppliesOnceThroughKillsAndSplits$", "want"}
+	lifetimes := catcher{follow, "^TestNothingExpiresUntilTheClusterOpens$", "want"}
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"a repeated change applies again":         {once, edit{shard, "position <= *reached {\n\t\t\tcontinue", "position < *reached {\n\t\t\tcontinue"}},
+		"a child has no pact":                     {once, edit{"redis/command/divide.go", "follower{v.x}.bequeath(rowHash(d.Middle))", ""}},
+		"a move's source may pass its other half": {once, edit{"ops/follow/across.go", "err = r.flushKey(ctx, []byte(to.name))", "_ = to"}},
+		"the sweep takes a follower's keys":       {lifetimes, edit{shard, "return x.Shut && h.class == keyRows", "return false"}},
+		"a follower's keys expire":                {lifetimes, edit{"redis/command/head.go", "if x.following {", "if false {"}},
+		"an earlier run goes on writing": {catcher{follow, "^TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd$", "want"},
+			edit{shard, "case p.Runner != a.Runner:", "case false:"}},
+		"a child is open": {catcher{"core/replica/serve", "^TestTheDoorLastsThroughCopiesAndSplits$", "want"},
+			edit{"core/replica/serve/halves.go", " Shut: l.Shut,", ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}
