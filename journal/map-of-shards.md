@@ -30,7 +30,4 @@ A gateway fails the call at once with `NOTAPPLIED`. That is where it will look t
 **What went wrong.** A flush read the restore's note in every shard, and took the error for "not here". With the error made final, every flush failed. The seeds and the tests of `backup` showed it at once.
 `TestNoCommandNeedsAShardThatItsKeysDoNotName` now looks for others, with wrong arguments too.
 
-## What a split still needs
-
-Every map is the founding one, made from the `Spec`: none is stored or sent, and every `Epoch` is zero. Commands, transactions and scans are tested on uneven ranges with scattered ids.
-Calls still name a shard and not a hash. A backup's manifest, and the loops that fill it, take ids to run from zero with no gap.
+[Following splits](following-splits.md) has since made the map a tree, and addresses calls by hash.

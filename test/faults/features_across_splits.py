@@ -41,7 +41,7 @@ def transfers(a, b, n):
 def watches(a, b, n):
     keys = [f"watched{random.randrange(50)}" for _ in range(8)]
     do(b, *[("SET", key, n) for key in keys])
-    do(a, ("WATCH", *keys))
+    do(a, ("WATCH", *keys, *[f"absent{n}:{i}" for i in range(8)]))
     time.sleep(0.3)
     if n % 3:
         do(b, ("DEL", keys[0]) if n % 3 == 1 else ("SET", keys[0], n))
