@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A series of backups and an export are taken while shards split and money moves between accounts.
 
-The last backup and the export go into new clusters of other shapes, which split as they fill. The restore is killed once on the way.
+The last backup and the export go into new clusters of other shapes, which split as they fill. That backup and its restore are each killed once.
 Right: each new cluster has every key that was saved before the copy began, no key that was never written, and whole transfers.
 Control: no shard splits.
 """
@@ -49,8 +49,14 @@ def story():
         threading.Thread(target=work, daemon=True).start()
     need(within(40, lambda: len(values) > 1000), "the source took no writes")
     series, export, due, splits = os.path.normpath(source.path("../series")), os.path.normpath(source.path("../dump.rdb")), {}, []
-    for words in [("backup", "--incremental", "--to", series)] * 3 + [("export", "--to", export)]:
+    backup = "backup", "--incremental", "--to", series
+    for words in backup, backup, (*backup, "--resume"), ("export", "--to", export):
         due[words[0]], before = dict(values), shards_of(source)
+        if "--resume" in words:
+            source.start("job", *backup, "--seed", source.seeds, "--rate-mb", 0.3, "--parallel", 1)
+            need(within(30, lambda: os.path.exists(series + "/000003/progress.json"), pause=0.05), "the backup did not begin")
+            source.kill("job")
+            need(CONTROL or within(40, lambda: shards_of(source) > before + 15), "no shards split")
         run(source, *words, "--rate-mb", 3)
         splits.append(shards_of(source) - before)
     over.set()
