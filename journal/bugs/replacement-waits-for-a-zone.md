@@ -7,6 +7,6 @@ Of the runs that ended, one of two failed so at `79b57b94`, and one of two at `c
 
 **Cause.** The check's pools span zones, and a replacement may join the other cell. The lost machine had been alone in its zone, which so looked absent.
 
-**Fix.** A machine is not waited for once another of its pool has joined. A new planner cannot tell who came when, and takes any of the pool for that: without this, one run in eight still failed.
+**Fix.** A machine is not waited for once another of its pool has joined. A new planner cannot tell who came when, and takes any of the pool for that: without this, 4 runs of 27 still failed.
 
 **Test.** `TestReplacementsInAnotherZoneEndTheWait`, and that check.

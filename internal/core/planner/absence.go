@@ -164,7 +164,7 @@ func (m *machine) resort() int {
 // time. One that goes silent among neighbours that do is most likely reclaimed, and not worth a wait. Nor is one that has been replaced.
 func (f *fleet) absentWithItsZone(m *machine) bool {
 	return m.silent() && !m.Departing() && !slices.ContainsFunc(f.machines, func(n *machine) bool {
-		neighbour, replacement := n.group.zone == m.group.zone && n.answeringSince < m.SilentSince, n.Pool == m.Pool && n.joined >= m.heardAt
+		neighbour, replacement := n.group.zone == m.group.zone && n.answeringSince < m.SilentSince, n.Pool == m.Pool && (!m.reported || n.joined > m.heardAt)
 		return !n.silent() && (neighbour || replacement)
 	})
 }

@@ -191,12 +191,17 @@ func TestAShardTriesAnUnreachedMachineAgainBeforeItWaitsForAZone(t *testing.T) {
 
 func TestReplacementsInAnotherZoneEndTheWait(t *testing.T) {
 	t.Parallel()
-	m, zone := loseZone(t)
-	m.run(10 * time.Second)
-	for _, h := range zone {
-		replacement := h.Machine
-		replacement.ID, replacement.Zone = cluster.NodeID(m.rnd.Uint64()), m.survivors()[0].Zone
-		m.addHost(replacement)
+	for _, newPlanner := range []bool{false, true} {
+		m, zone := loseZone(t)
+		m.run(10 * time.Second)
+		for _, h := range zone {
+			replacement := h.Machine
+			replacement.ID, replacement.Zone = cluster.NodeID(m.rnd.Uint64()), m.survivors()[0].Zone
+			m.addHost(replacement)
+		}
+		if newPlanner {
+			m.takeOver()
+		}
+		m.heal(zoneWait / 2)
 	}
-	m.heal(zoneWait / 2)
 }
