@@ -118,6 +118,7 @@ func keptUpTo(l *leader) uint64 {
 
 // shortenCatchUps tells each survivor that lacks more log than the shard is worth to fetch the shard instead.
 // It is sent no entries meanwhile, which would keep its link full, and is only asked whether it has got there.
+// But a copy may be slow whatever its size. So one that has just had a copy goes on with the log too, if no write depends on it.
 func shortenCatchUps(l *leader) {
 	h, log, size := l.r.host, &l.r.log, l.r.state.Ledger.Bytes
 	due := thirdDeadline(l)
@@ -128,10 +129,12 @@ func shortenCatchUps(l *leader) {
 			int64(log.bytesAfter(has, l.r.Applied())) <= 2*max(size, leastLead) {
 			continue
 		}
-		f.skipsUntil = h.now + 3*lazyInterval
 		half := (has + l.r.Applied()) / 2
-		term, _ := log.term(half)
-		l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: half, LogTerm: term})
+		if races := f.move.Restoring() && survivorsOf(l).durable >= l.kept; !races {
+			f.skipsUntil = h.now + 3*lazyInterval
+			term, _ := log.term(half)
+			l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: half, LogTerm: term})
+		}
 		h.Out.Control(f.peer.Contact(), &wire.Fetch{
 			Shard: l.r.shard, Depth: l.config().Depth, Replica: f.id, Leader: l.r.ID(), MinIndex: half, Bytes: size, Skipped: l.config().Skipped,
 			Urgency: wire.Urgency{Deadline: due}, Sources: []cluster.NodeID{h.self().ID},
