@@ -23,10 +23,11 @@ const (
 	rolledMachines = 4
 	readyTime      = 10 * time.Minute
 
-	hintedFleet   = "fault: rebalance hints"
-	distantNotice = "fault: distant notice"
-	rolledOut     = "hazard: a rollout waits on readiness"
-	tightDisks    = "fault: little room for repairs"
+	hintedFleet    = "fault: rebalance hints"
+	distantNotice  = "fault: distant notice"
+	rolledOut      = "hazard: a rollout waits on readiness"
+	onlyAnchorLeft = "fault: every spot machine goes at once"
+	tightDisks     = "fault: little room for repairs"
 )
 
 // besiege turns a drawn setup into that of a siege.
@@ -42,6 +43,8 @@ func (w *world) besiege(s *setup) {
 		(*siegeScript).aftershock, (*siegeScript).aftershock, (*siegeScript).rollOut)
 	if w.chance(0.25) { // the order of copies matters only where each link has several to carry
 		s.script, s.pools, s.spot, s.shards = (*siegeScript).mixedDeadlines, 8, 8, 24+w.rand.IntN(17)
+	} else if s.onDemand > 0 && s.shards%3 == 0 {
+		s.script = (*siegeScript).allSpot
 	}
 }
 
@@ -82,6 +85,22 @@ func (s *siegeScript) poolAfterPool() {
 			s.take(pool, shortNotice)
 		}
 	}
+}
+
+// allSpot takes every spot machine at once, and no copy ends in time. Every value must then be read from the anchor.
+func (s *siegeScript) allSpot() {
+	s.delay = time.Hour
+	s.begin(0, 0)
+	s.setup.copyTime = time.Hour
+	s.take(slices.Concat(s.shuffledPools()...), shortNotice)
+	s.pass(shortNotice + time.Second)
+	for _, k := range s.ballast {
+		s.mustServe("an anchor does not serve its shard", 2*hold, s.gateways[0], k, func() request { return request{verb: "GET"} })
+		if last := k.history[len(k.history)-1]; last.reply != ballastOf(k) {
+			fail("an anchor lacks a saved value", "shard %d: %.100v", k.shard, last)
+		}
+	}
+	s.reached[onlyAnchorLeft]++
 }
 
 func (s *siegeScript) mixedDeadlines() {
