@@ -26,7 +26,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
-	growth, err := c.growth(cluster.Growth{})
+	growth, err := c.growth(cluster.DefaultGrowth)
 	if err != nil {
 		return err
 	}

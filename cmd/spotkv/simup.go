@@ -59,7 +59,7 @@ func (c *simUpCommand) Run(ctx context.Context) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	growth, err := c.growth(cluster.Growth{})
+	growth, err := c.growth(cluster.DefaultGrowth)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ MB = int(os.environ.get("MB", 100))
 
 
 def story():
-    sim = Sim("--nodes", 5, "--pools", 5, "--shards", 1, "--memory-mb", 128, "--disk-read-delay", os.environ.get("DELAY", "500us"))
+    sim = Sim("--nodes", 5, "--pools", 5, "--shards", 1, "--split-mb", 0, "--memory-mb", 128, "--disk-read-delay", os.environ.get("DELAY", "500us"))
     for first in range(0, MB * 1000, 1000):
         reply = sim.client.insist("MSET", *(word for i in range(first, first + 1000) for word in (f"{{{first}}}cart:{i}", os.urandom(1000))))
         need(reply == "OK", f"MSET gave {reply}")

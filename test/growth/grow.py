@@ -15,7 +15,7 @@ sys.path.insert(0, os.path.join(HERE, "..", "faults"))
 import lib
 from lib import *
 
-POOLS, SPLIT_MB, VALUE, WRITERS = 6, 0.03, 2048, 8
+POOLS, SPLIT_MB, VALUE, WRITERS = 6, 0.03, 2048, 16
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("--nodes", type=int, default=264)
 parser.add_argument("--times", type=int, default=50)
@@ -67,8 +67,7 @@ class Growing(Sim):
         def write(turn):
             client = Client(self.client.port)
             return {client("SET", f"fill:{i}", value(i)) for i in range(first + turn, self.keys, WRITERS)}
-        with ThreadPoolExecutor(WRITERS) as writers:
-            replies = set().union(*writers.map(write, range(WRITERS)))
+        replies = set().union(*ThreadPoolExecutor(WRITERS).map(write, range(WRITERS)))
         expect(replies == {"OK"}, f"new keys got {replies}")
         expect(within(600, lambda: self.shards() >= shards, pause=2), f"there are {self.shards()} shards, and not {shards}")
 

@@ -1,0 +1,51 @@
+# Adding cells while serving
+
+## The problem
+
+A cell bounds each node's peers, and its number was fixed at the founding. A machine never changes its cell, so a new cell must be given shards, and for a while each has members in two.
+Everything that keeps a shard alive assumed one: the table of machines, the planner, the running time and the count of shards.
+
+The least that a handover can cost is one copy of each replica that moves. The design below makes six routine moves and one transfer of leadership for a shard, and then whatever its new team needs.
+
+## Who plans for a shard that is on its way
+
+Three designs were worked through on paper. Only the last was built.
+
+| Design | Why not |
+|---|---|
+| The configuration names the cell, by a log entry | A leader in the old cell needs a second stream of reports, to the new one. If the new cell then dies, a shard with four good voters has no planner |
+| The atlas names it, by a frontier that the new cell advances | The same, and two planners can disagree for seconds |
+| **The leader's cell plans** | Nothing is recorded, so nothing is left half done. The price: a shard with no leader belongs to nobody |
+
+That price is paid by *homes*. `Spec.Home` is a function of a hash and the count of cells: each new cell gets an equal part of every earlier one, and nothing else moves.
+It goes by hashes and not by roots, so a cluster that was founded with one shard can grow too. Other planners tell a home each second which of its shards they have, and it counts the rest as unavailable.
+It also judges between two claims, by version and term, and halts a shard that has two histories.
+
+## The rest
+
+| Trap | Answer |
+|---|---|
+| A notice in the other cell | Nodes find *guests* from their configurations, and visit them. A machine tells its visitors of each change. Following the whole other cell would double every table |
+| The new cell is reclaimed | A cell with under five pools is offered machines by the others, whatever else they are doing, and hands its shards over by the same steps |
+| A new cell has no on-demand machine | The anchor stays, as a guest. Dropping it would weaken the shard unasked, and waiting would need a decision from the operator. Such an anchor has more peers than a cell |
+| Stored lifetimes are in a cell's running time | An offset in each shard would touch every use of time. So a cell is added only while all times agree, and from then on each node also asks four machines of other cells, every 8 s |
+| The format | The new row inherits what is required. Without that, the new cell's nodes work in the oldest format |
+| Two seeds add a cell at once | Both take the next number. Their rows merge, and the machines meet as two parts of any cell do |
+| Replacements all go to the smallest cell | Once cells differ in size, each is short by its share of the shards, not of the machines |
+| Pools that grow one after another | The first three would fill a cell, and the next would never have five. A pool stops at a quarter of a cell |
+
+## What the simulation found
+
+Every fifth seed that is no siege adds a cell, and strikes at some point between its birth and the end of the handover.
+
+- A cell offered only its lighter machines. Those were both in the pool of the last shard's standby, so that shard never moved. It now offers all below the ceiling of spread.
+- A twin asked only its own cell whether its shards could do without it. With a guest as the third voter it never gave way.
+- A shard that awaited an absent anchor kept its other guests for those ten minutes.
+
+Reading found one more: two histories of a recovered shard, in different cells, were each seen by one planner only.
+
+## Limits
+
+- Cells that were founded together and whose running times have parted get no further cell. The status says so.
+- A cell is never removed. With under five pools it gives away the shards that it cannot repair, but with no machine the status calls it silent.
+- A cell that has five pools does not ask others for room.
