@@ -121,7 +121,10 @@ func (w *world) owed(d *duty) (grounds string) {
 // holders returns the running machines with a whole copy of a shard that can count.
 func (w *world) holders(shard cluster.ShardID) []*machine {
 	return w.machinesWhere(func(m *machine) bool {
-		_, stored := m.image.States[shard]
+		as, stored := w.storedAs(m, shard)
+		if s := w.forebear(m, shard); (as != shard && s == nil) || (s != nil && s.replica.Hollow()) {
+			return false
+		}
 		member := w.ledger(shard).newest().On(m.id)
 		return m.up() && stored && ((member != nil && !member.Retired) || slices.Contains(w.rescue.leaderless, shard))
 	})
