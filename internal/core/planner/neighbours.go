@@ -143,6 +143,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 		}
 	}
 	for _, stray := range t.Strays {
+		expect(p, stray.Stray.Shard) // it may be the only trace of a child
 		on := machine{Machine: Machine{Machine: cluster.Machine{Deadline: stray.Deadline}}}
 		if mayDelete(p, stray.Stray, &on) {
 			ruling.Removed = append(ruling.Removed, stray)

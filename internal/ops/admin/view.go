@@ -11,10 +11,9 @@ import (
 // view is a session, and what it has learned of the way to each cell's planner.
 type view struct {
 	*session
-	seeds  hearing
-	spec   cluster.Spec
-	owners cluster.Map
-	cells  []cellView
+	seeds hearing
+	spec  cluster.Spec
+	cells []cellView
 }
 
 type cellView struct {
@@ -36,7 +35,7 @@ func (c *Client) survey(ctx context.Context, wait patience) (*view, error) {
 		return nil, err
 	}
 	d := seeds[0]
-	v := &view{session: s, seeds: seeds, spec: d.Spec, owners: d.Spec.FoundingMap(), cells: make([]cellView, max(int(d.Spec.Cells), len(d.Atlas)))}
+	v := &view{session: s, seeds: seeds, spec: d.Spec, cells: make([]cellView, max(int(d.Spec.Cells), len(d.Atlas)))}
 	for i := range v.cells {
 		v.cells[i].machines = map[cluster.NodeID]cluster.Machine{}
 	}
@@ -124,9 +123,11 @@ func (c *Client) rememberPlanners(cells []*wire.CellStatus) {
 }
 
 // name returns a machine's name, or its id if it has none or is unknown.
-func (c *cellView) name(id cluster.NodeID) string {
-	if name := c.machines[id].Name; name != "" {
-		return name
+func (v *view) name(id cluster.NodeID) string {
+	for i := range v.cells {
+		if name := v.cells[i].machines[id].Name; name != "" {
+			return name
+		}
 	}
 	return id.String()
 }
