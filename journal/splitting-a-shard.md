@@ -24,7 +24,10 @@ Six nodes and the gateway had eight cores to themselves, but shared a busy disk 
 | Rows in memory | Longest call amid the splits, each run | Longest in as many calm seconds |
 |---|---|---|
 | Copied | 154, 171, 123, 96 ms | 46, 21, 216, 17 ms |
-@STALLS@
+| Cut | 741, 67, 61, 79, 70 ms | 26, 40, 17, 19, 50 ms |
+
+In the run of 741 ms only writes were slow, as in the calm one of 216 ms, so the shared disk is the likely cause. That was not shown.
+The benchmark has timed a bare sync since then. Its longest took 77 and 33 ms in the last two runs.
 
 ## What the first design lacked
 
@@ -50,6 +53,7 @@ Holding splits off during a backup was dropped too: an interrupted backup never 
 - A split waits for a moment without locks. It holds new transactions for 100 ms at a time, eight times, and then gives up until it is ordered again.
 - A lagging member that takes a snapshot from after a split gives up its stale rows of the upper half before it has the child's.
 - A copy of a half that is not merged yet goes row by row, not as whole tables.
+- A gateway of release 0.7 gets no answer from a split shard, and says that it has no leader.
 - `recover` from a survivor that is older than a split counts the halves on the node's thread.
 - If no replica, and no planner, is left that knows of a split, `recover` brings back the whole.
 

@@ -49,6 +49,8 @@ func TestSplitMutants(t *testing.T) {
 			edit{dividing, "unlocking && !l.tip.Txns.AnyPrepared()", "unlocking"}},
 		"a child has no cuts": {simulated("TestAChildHasHeardOfItsParentsCut", "has not heard"),
 			edit{"core/replica/txns/split.go", "&Table{cuts: t.cuts}", "&Table{}"}},
+		"a child's events pass its parent's": {simulated("TestAChildsEventsDoNotPassItsParents", "once and in order"),
+			edit{"core/replica/serve/outbox.go", "o.Inherited = index", "o.Unsent, o.Bytes = nil, 0"}},
 		"a recovery lowers a depth": {simulated("TestARecoveryFromBeforeASplitKeepsItsDepth", "two owners"),
 			edit{"core/replica/recover.go", "max(order.Depth, h.Spec.BornAt(shard))", "h.Spec.BornAt(shard)"}},
 		"writes during the count are missed": {simulated(counted, "miscounts"),

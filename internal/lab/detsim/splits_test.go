@@ -447,3 +447,44 @@ func TestASlowLastStepGivesWayToWrites(t *testing.T) {
 		c.split()
 	})
 }
+
+func TestAChildsEventsDoNotPassItsParents(t *testing.T) {
+	t.Parallel()
+	s := &depot{world: newWorld(1, Options{}), fronts: map[*process]*front{}}
+	s.judged(t, func() {
+		const roots = 6
+		s.setup = s.drawSetup()
+		s.setup.profile, s.setup.clients, s.setup.shards = mixed, 0, roots
+		s.found()
+		s.startTraffic()
+		events := s.startEvents()
+		s.pass(2 * time.Second)
+		release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Control, func(c wire.Control) bool {
+				e, ok := c.(*wire.Errand)
+				return ok && e.Delivery != nil && e.Delivery.Received == 0 && e.Delivery.Shard < roots
+			})
+		})
+		s.quiet = true
+		for range 60 {
+			key := fmt.Sprint("timeout:", len(events.keys))
+			events.keys = append(events.keys, &sent{at: s.now, saved: true})
+			s.ask("set " + key + " v px 20000")
+		}
+		if !s.await(15*time.Second, func() bool {
+			for root := range cluster.ShardID(roots) {
+				if s.splits.depths[root] == 0 {
+					s.orderSplit(root)
+				}
+			}
+			s.pass(200 * time.Millisecond)
+			return len(s.splits.children) == roots
+		}) {
+			fail("a healthy shard does not split", "")
+		}
+		s.pass(25 * time.Second)
+		release(false)
+		s.pass(10 * time.Second)
+		events.check()
+	})
+}
