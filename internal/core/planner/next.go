@@ -352,7 +352,7 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 		return g
 	}
 	g.order = opening.order(to, s.idOf(member))
-	g.spread, g.gap = opening.spreadGained(from, to), s.gapFrom(from, from.weight-to.burden())
+	g.spread, g.gap = opening.spreadGained(from, to), s.gapFrom(from, from.weight-p.fleet.burdenBeside(from, to))
 	switch {
 	case safe == reliefUrgency:
 		g.class = repair

@@ -77,6 +77,15 @@ func (m *machine) burden() int64 {
 	return m.weight + m.team.weight - m.team.holds[m]
 }
 
+// burdenBeside is a machine's burden for a move from another. The spread may keep some of a team's shards from a seat for good,
+// and those must not leave the rest of its pool heavier. So within a pool they count only while the seat is new or taking copies.
+func (f *fleet) burdenBeside(from, to *machine) int64 {
+	if from.group == to.group && !f.newcomer(to) && to.queued(cluster.ReplicationFactor).copies == 0 {
+		return to.weight
+	}
+	return to.burden()
+}
+
 // seatOr returns a seat of the shard's team for an opening, if that is as good a place as another machine.
 func (p *Planner) seatOr(s *shard, o *opening, other *machine) *machine {
 	if s.team != nil && other != nil {
