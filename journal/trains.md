@@ -71,11 +71,12 @@ What failed:
 - **Jobs boarded a train after it had drawn its ticket,** to make it larger. Later tickets had taken their keys meanwhile, so four gateways lost 30% of their attempts. Only jobs whose crowded keys are marked board now.
 - **Unlogged reads in trains that visit most shards:** 26 against 30, and 49 against 49. Two reads cost what an entry with a riding commit does. On 4,096 shards they gain: 27.5 against 19.
 - **Sending those reads straight to the leaders:** 23 against 27.
-- **Waiting half a turn for the last train's clients** (`trains-gathering.patch`): 10.2 against 7.6, but 24 against 32.
+- **Waiting half a turn for the last train's clients**: 10.2 against 7.6, but 24 against 32.
 - **Keeping a ticket when a train's oldest job times out** (`trains-inheriting.patch`). The guess was that a queue longer than the hold would collapse. In the simulation it served 74% without this, and 76% with it.
 
 ## Against the targets
 
+[Later work](trains-turns.md) has newer figures, and shows that the gathering above never waited.
 On six or seven cores of a shared host. Nothing was measured on a quiet machine of 32.
 
 | | Target | Measured | Runs |
