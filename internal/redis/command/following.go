@@ -215,6 +215,9 @@ func enterPact(x *request, args Args) error {
 
 // tellPlan is "_planned".
 func tellPlan(x *request, _ Args) error {
+	if x.Format < cluster.Format6 {
+		return ErrOldNodes
+	}
 	x.out = resp.AppendArray(x.out, 2)
 	return forEach(x, Args{pactName, planName}, func(name []byte) error {
 		h, err := marks{x}.row(name)
