@@ -55,13 +55,12 @@ func (q *rounds) start() {
 	}
 }
 
-// askingOrder prefers machines that are staying, then the leader's zone. The
-// rest of the order is the same for all shards, so that their rounds share frames.
+// askingOrder prefers machines that are staying and not slow, and then the shard's team,
+// which comes first among the members. So rounds share the frames of writes, and wake no lazy voter.
 func (q *rounds) askingOrder() []int {
 	if q.asked != nil {
 		return q.asked
 	}
-	self := q.r.host.self()
 	for i, m := range q.l.config().Members {
 		if m.Role != cluster.Learner && m.ID != q.r.ID() && q.l.followers[i].peer != nil {
 			q.asked = append(q.asked, i)
@@ -69,7 +68,7 @@ func (q *rounds) askingOrder() []int {
 	}
 	slices.SortFunc(q.asked, func(i, j int) int {
 		a, b := q.l.followers[i].peer, q.l.followers[j].peer
-		return cmp.Or(falseFirst(a.Leaving(), b.Leaving()), falseFirst(a.Zone != self.Zone, b.Zone != self.Zone), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
+		return cmp.Or(falseFirst(a.Leaving(), b.Leaving()), falseFirst(a.Slow, b.Slow), cmp.Compare(i, j))
 	})
 	return q.asked
 }
