@@ -122,14 +122,21 @@ type Path struct {
 // pathDrift allows for clocks whose rates differ by one part in so many.
 const pathDrift = 1000
 
+// After sparseGap that allowance hides as much lateness as matters, so a frame that seems on time shows nothing.
+const sparseGap = 100 * time.Millisecond
+
 // Arrived takes in a small frame that was sent at some time, by its sender's Now.
 func (p *Path) Arrived(sent time.Duration) { p.arrived(&pace, sent, Now()) }
 
 func (p *Path) arrived(pace *pacer, sent, now time.Duration) {
-	if p.least += (now - p.at) / pathDrift; p.at == 0 || now-sent < p.least {
+	gap := now - p.at
+	best := p.at == 0 || now-sent < p.least+gap/pathDrift
+	if p.least, p.at = p.least+gap/pathDrift, now; best {
 		p.least = now - sent
 	}
-	p.at = now
+	if best && gap > sparseGap {
+		return
+	}
 	due := sent + p.least
 	if until := time.Duration(pace.napUntil.Load()); due >= time.Duration(pace.napFrom.Load()) {
 		due = max(due, until) // a tick must not be its own reason

@@ -93,3 +93,14 @@ func TestOnlyANodesTickStretchesWithTheLateness(t *testing.T) {
 		t.Errorf("a node's tick is %v when busy and %v when jammed, and a gateway's %v", busy, jammed, gateway)
 	}
 }
+
+func TestRareFramesDoNotPassForPromptOnes(t *testing.T) {
+	var pace pacer
+	var path Path
+	for i := range time.Duration(10) {
+		path.arrived(&pace, i*time.Second, (i+1)*time.Second+i%2*800*us)
+	}
+	if n := pace.frames.Load(); n != 0 {
+		t.Errorf("%d frames counted, with a lateness of %v in all", n, time.Duration(pace.late.Load()))
+	}
+}
