@@ -76,6 +76,9 @@ func (h *Host) noteUrgentCampaign(r *Replica) {
 func (h *Host) awaitCampaign(r *Replica) {
 	ahead := r.election.votersAhead()
 	place := r.election.due + time.Duration(ahead)*2*r.suspicionTimeout()
+	if ahead >= cluster.SavePools-1 && h.now < place {
+		return // a lazy voter or an anchor has a short line, and would take the shard from its team
+	}
 	h.recovery.campaigns = append(h.recovery.campaigns, waitingCampaign{r, ahead, place})
 }
 
