@@ -22,7 +22,17 @@ These ran on a crowded machine.
 | CPU an operation over a build without anchors, `bench/yardstick`, three rounds | 1.06, 1.03, 0.99 |
 | p99, likewise | 1.46, 1.01, 1.06 |
 
-No recorded trace was replayed on all pools.
+These are later runs, at a load of 80 to 200 on 24 cores. The last had eight cores of its own.
+
+| Check | Result |
+|---|---|
+| `all_spot_goes` as above | All 3,300 parked in three runs of three. Two were healthy in time, with every key right. One had five voters after 62 s but missed the 150 s for the spread, so its keys were not checked: the first new machines were all in two zones |
+| Sieges in which every spot machine goes, now among the seeds | 16 of 16 read every value from the anchor |
+| The steepest fall in Bamboo's traces, `a100x1-east1b` from 27,700 s, 15 times as fast: 11 of 15 spot machines in nine pools, eight at once. 600 shards, 40 MB a node, 8 Mbit/s | No lost majority, lost write, unread key or client error, in three runs. In two, 77 and 7 shards were still degraded 90 s after the end |
+| CPU an operation over a build without anchors, five rounds on 12 nodes | 0.95, 1.03, 1.08, 0.92, 0.95 |
+| p99, likewise. It was 20 to 36 ms, so the disk was not quiet | 0.99, 1.00, 1.03, 1.01, 1.25 |
+
+The model's harshest trace, SkyPilot's, has no licence and was not replayed.
 
 **A new cost.** On-demand machines now count among a shard's voters. If they are gone and its spot voters lose power before the repair, it waits.
 
@@ -38,4 +48,4 @@ The planner is among the doomed there, so its successor's link takes a second of
 | No order to a voter that is late | 10; not kept |
 | **Orders to voters are spaced out over the node, until one says that it wants the copy** | 1 |
 
-That is not all of it: reports are still unbounded, and three more seeds park early. The link there is 0.8 Mbit/s for 300 shards.
+That was not all of it: [reports are now packed](parking-in-time.md#a-pace-that-falls). The link there is 0.8 Mbit/s for 300 shards.

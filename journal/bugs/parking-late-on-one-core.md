@@ -30,4 +30,7 @@ So the guess is that the line starts too late for a pace that falls afterwards.
 
 **The other causes.** The guess was half right: the node itself made the pace fall. [Parking in time](../parking-in-time.md#a-pace-that-falls) has them, with their fixes and figures.
 
+**What is left.** The story then held in 19 runs of 21 at a load of 60 to 130, four of them with a busy loop on its core. Four more could not found their cluster.
+The two that failed, at a load of 100, were not traced. The five nodes need 10 to 15 s of the core's 30, and no schedule helps if others take more.
+
 **Test.** `TestLeadersSleepBeforeAndAfterTheyPark`, `TestSlowDisksParkMoreShardsAtOnce`, `TestReportsDoNotJamTheLastVoter`, and the check.

@@ -7,3 +7,4 @@
 | The model's `settle` | Ends after 70 s without an order | Also waits while replacements are awaited, and counts its limit from then | It promises to outlast every wait of the planner. The checks after it are unchanged |
 | The siege `rollOut` | Links that need 90 s for the first machine's replicas | For the mean machine's | A machine may hold nothing, since spread outranks balance. Links were then 728 bytes a second, and one routine copy outlasted the time to heal. The usual seed is as before |
 | The simulated disk | A damaged log stayed so until a checkpoint | One without replicas begins afresh | That is the contract, and what the store does. A replica that came later was blank after the next start |
+| `TestEarlyStandbyMutant` | Plants the promotion of a standby that is behind | Also takes out the muster's new rule | That rule alone now prevents the stall. The same story must catch it |

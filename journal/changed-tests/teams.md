@@ -30,4 +30,4 @@
 Its stories of standbys needed five voters on six spot machines, to tell which one has the standby. With an anchor, five spot machines leave the same choice, so they now use five.
 `TestGivenUpWrites` needs voters that host no gateway, and now takes the next tag whose anchor hosts none. Faults and checks are unchanged. These have had no second reading.
 
-`TestStandbysTakeOver`, which CI does not run, fails and was left so. It demands that no rows go to on-demand machines, and anchors move there after a pool is lost.
+`TestStandbysTakeOver`, which CI does not run, failed for a while, since anchors moved after a pool was lost. It passes unchanged now that [moves wait for replacements](../bugs/teams-repair-slowly.md).

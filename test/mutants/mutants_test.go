@@ -121,10 +121,10 @@ func TestMutants(t *testing.T) {
 	}
 }
 
-// Only one story shows this bug, and seeds tell it too seldom.
+// Only one story shows this bug, and seeds tell it too seldom. Either of two rules prevents it.
 func TestEarlyStandbyMutant(t *testing.T) {
 	t.Parallel()
-	if b := writeOverlay(t, []edit{{"core/membership/standby.go", "!its.CaughtUp || ", ""}}); *plant {
+	if b := writeOverlay(t, []edit{{"core/membership/standby.go", "!its.CaughtUp || ", ""}, countsTheChased}); *plant {
 		catchInTest(t, b, "a standby that was behind stalled its shard", "-run", "TestStandbyStories/behind", "-all-seeds")
 	}
 }

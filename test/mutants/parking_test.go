@@ -1,0 +1,33 @@
+package mutants
+
+import "testing"
+
+var parkingMutants = []struct {
+	name     string
+	caughtBy []catcher
+	edit     edit
+}{
+	{"a muster counts a member that is being chased", []catcher{story("standby_promoted_as_it_falls_behind", "no answer yet")}, countsTheChased},
+	{"the only voter that can hand a shard on is removed", []catcher{simulated("TestTheLastCopiesLeaveByAVoterThatWasReplaced", "a saved write died")},
+		edit{"core/replica/reconfigure.go", " || mayCarry(l, i)", ""}},
+	{"a learner's log waits for its second copy", []catcher{story("replay_races_a_second_copy", "blank [6]")},
+		edit{"core/replica/survivors.go", "races := f.move.Restoring() &&", "races := false &&"}},
+	{"no more shards park at once when they are late", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},
+		edit{"core/replica/window.go", "*w++", "*w += 0"}},
+	{"elections do not wait for slow disks", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},
+		edit{"core/replica/election.go", "case e.awaitsDisks():", "case false:"}},
+}
+
+var countsTheChased = edit{"core/replica/muster.go", "f.owing != 0 && f.nudged > f.owing", "false"}
+
+func TestParkingMutants(t *testing.T) {
+	t.Parallel()
+	for _, m := range parkingMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			for _, c := range m.caughtBy {
+				c.catch(t, m.edit)
+			}
+		})
+	}
+}
