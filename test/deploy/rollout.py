@@ -100,7 +100,9 @@ def story():
     expect(writer.is_alive(), "at some moment no gateway took connections")
     stop.set()
     writer.join()
-    expect_saved(client, saved, 30, "after the consolidation")
+    pairs = list(saved.items())
+    for at in range(0, len(pairs), 10):  # a thin link cannot carry them all within one hold
+        expect_saved(client, dict(pairs[at:at + 10]), 30, "after the consolidation")
     return f"all {len(saved)} saved writes are there, and {len(failed)} others got an error"
 
 
