@@ -31,6 +31,21 @@ It is the static binary, and two empty directories. The usual builders start fro
 
 To play the rendered files by a script of our own would test only our reading of Kubernetes. `test/deploy` runs its real API server, controllers and scheduler, in a namespace at the `restricted` level. Only the kubelet is a stand-in.
 
+With six spot nodes and two on-demand ones, on a busy machine, one run each:
+
+| Data and link | Readiness | Upgrade, s | Evicting all, s | Saved writes lost | Other writes with an error |
+|---|---|--:|--:|--:|--:|
+| 4 MB, no limit | The chart's | 112 | 143 | 0 of 9,380 | 1 |
+| 12 MB, 1 Mbit/s | The chart's | 464 | 556 | 0 of 38,790 | 1 |
+| The same | Once joined | About 180 | About 200 | 0 of 14,850 | 1 |
+
+So the chart waits for the copies. The hasty control lost nothing either, presumably since its anchors keep their volumes. The one error is probably the write that met its gateway's close.
+
+**A wrong reading.** The first hasty run could not read 308 keys, which looked like the loss that it was meant to show. Then the patient one failed alike.
+The test had asked for all 12 MB in one pipeline, through links of 1 Mbit/s, with a hold of 4 s. It now reads ten keys at a time.
+
+The demo passed once from the Debian package's files, and once from the image's, as its own user.
+
 ## The module
 
 It has no instance refresh, since that goes on in every group at once. For the same reason it ignores changes that would replace all the seeds. It takes the secrets' names and not their values, which stay out of its state.

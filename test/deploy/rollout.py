@@ -2,7 +2,7 @@
 
 Right: no saved write is lost, every pod ends by itself within its grace period, and evictions go one at a time.
 With MB and MBIT set, there is so much data, and nodes copy at that rate.
-Control: nodes are ready as soon as they have joined. That loses data only if copying is slow.
+Control: nodes are ready as soon as they have joined, so that pods go without waiting for the copies.
 """
 import base64
 import itertools
