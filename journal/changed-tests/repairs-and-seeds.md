@@ -8,3 +8,4 @@
 | The siege `rollOut` | Links that need 90 s for the first machine's replicas | For the mean machine's | A machine may hold nothing, since spread outranks balance. Links were then 728 bytes a second, and one routine copy outlasted the time to heal. The usual seed is as before |
 | The simulated disk | A damaged log stayed so until a checkpoint | One without replicas begins afresh | That is the contract, and what the store does. A replica that came later was blank after the next start |
 | `TestEarlyStandbyMutant` | Plants the promotion of a standby that is behind | Also takes out the muster's new rule | That rule alone now prevents the stall. The same story must catch it |
+| The plant "salvage orders flood a voter" | Caught by `TestSalvagesDoNotJamTheLastVoter`, which stays | By a new test that counts the orders: 263, or 7,004 with the plant | The old story needed reports to fill the link first, and packed ones do not |

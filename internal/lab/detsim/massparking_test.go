@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 // Four of five machines go with 30 s of notice, so every shard must park on the fifth. Its link needs
@@ -84,5 +86,34 @@ func TestSlowDisksParkMoreShardsAtOnce(t *testing.T) {
 			})
 			return w.machines[1:]
 		})
+	})
+}
+
+// The voter that stays is cut off from the other leaders, and asks the rest who leads. Each then offers it every such shard.
+func TestSalvageOrdersToAVoterAreSpacedOut(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	inFleet(t, 1, 5, 1, 300, func(w *world) {
+		w.setup.onDemand, w.setup.memoryBytes, w.maxEvents = 0, 256<<20, math.MaxInt
+		w.gather()
+		for _, m := range w.machines {
+			m.process.sent, m.process.stepped = nil, nil
+		}
+		w.create()
+		w.pass(10 * time.Second)
+		leaders := w.machinesWhere(func(m *machine) bool { return slices.ContainsFunc(m.node.Replicas(), (*replica.Replica).Leads) })
+		stayer, orders := leaders[0], 0
+		w.watchControl(func(_, to *host, c wire.Control) {
+			if _, ok := c.(*wire.Fetch); ok && to == &stayer.host {
+				orders++
+			}
+		})
+		w.network.cuts = append(w.network.cuts, &cut{inside: []*host{&stayer.host}, outside: hostsOf(leaders[1:]), in: true, out: true})
+		for _, m := range w.machinesWhere(func(m *machine) bool { return m != stayer }) {
+			w.doom(m, time.Minute)
+		}
+		if w.pass(6 * time.Second); orders == 0 || orders > 4*300 {
+			t.Errorf("%d orders to the last voter", orders)
+		}
 	})
 }
