@@ -60,7 +60,10 @@ Holding splits off during a backup was dropped too: an interrupted backup never 
 ## Checks
 
 Three of four seeds split shards every second or so, and cut members off as they do. `detsim/splits_test.go` acts out each hazard, and `test/mutants/splits_test.go` plants a bug for each.
-The seeds found no fault in the protocol. Reading it again found three, which now have tests:
+The seeds found one fault. After a recovery had brought back a whole, transactions that named its lost child stayed open for ever.
+For the whole to answer in the child's name would need a proof that it is current. So it splits again when such an errand comes, which is always safe.
+
+Reading the code again found three more, which now have tests:
 
 - A merge of a half's oldest tables was taken to have dropped all rows of the other half.
 - A member that was told to keep its rows after its removal became blank, and so left no hollow.

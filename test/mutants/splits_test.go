@@ -51,6 +51,8 @@ func TestSplitMutants(t *testing.T) {
 			edit{"core/replica/txns/split.go", "&Table{cuts: t.cuts}", "&Table{}"}},
 		"a child's events pass its parent's": {simulated("TestAChildsEventsDoNotPassItsParents", "once and in order"),
 			edit{"core/replica/serve/outbox.go", "o.Inherited = index", "o.Unsent, o.Bytes = nil, 0"}},
+		"a lock waits for a shard whose split was undone": {simulated("TestALockEndsThoughARecoveryHasUndoneItsHome", "does not serve"),
+			edit{halves, "s.leader.Divide()", ""}},
 		"a recovery lowers a depth": {simulated("TestARecoveryFromBeforeASplitKeepsItsDepth", "two owners"),
 			edit{"core/replica/recover.go", "max(order.Depth, h.Spec.BornAt(shard))", "h.Spec.BornAt(shard)"}},
 		"writes during the count are missed": {simulated(counted, "miscounts"),

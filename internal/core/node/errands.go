@@ -72,7 +72,11 @@ func (n *Node) towards(e *wire.Errand) cluster.Contact {
 	case p != nil && p.Neighbours.Lodging(e.To).ID != 0:
 		return p.Neighbours.Lodging(e.To)
 	case p != nil:
-		for _, id := range p.Voters(e.To) {
+		shard := e.To
+		for len(p.Voters(shard)) == 0 && n.spec.BornAt(shard) > 0 { // it is newborn, or its split was undone
+			shard = n.spec.Parent(shard)
+		}
+		for _, id := range p.Voters(shard) {
 			choices = append(choices, n.roster.Contact(id))
 		}
 	case e.Hops == 0:

@@ -134,6 +134,7 @@ func (w *world) noteRecoveredDepth(shard cluster.ShardID, depth cluster.Depth) {
 			fail(twoOwners, "shard %d is rebuilt at depth %d, and %s has shard %d", shard, depth, m.name, child)
 		}
 		delete(s.depths, child)
+		delete(w.ledgers, child)
 		return true
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// The cluster of these stories has one root. So its first child is shard 1.
+// The cluster of most of these stories has one root. So its first child is shard 1.
 const parent, child cluster.ShardID = 0, 1
 
 // cradle is a stage with a sender of its own, which chooses each request's shard, depth and number.
@@ -37,10 +37,12 @@ func (c *cradle) Receive(f *wire.Frame) {
 	}
 }
 
-func inCradle(t *testing.T, play func(*cradle)) {
+func inCradle(t *testing.T, play func(*cradle)) { inCradleOf(t, 1, play) }
+
+func inCradleOf(t *testing.T, roots int, play func(*cradle)) {
 	t.Parallel()
 	for seed := uint64(1); seed <= seeds(3); seed++ {
-		inFleet(t, seed, 6, 1, 1, func(w *world) {
+		inFleet(t, seed, 6, 1, roots, func(w *world) {
 			w.setup.profile, w.setup.onDemand, w.setup.copyTime, w.setup.replaceTime = scripted, 0, 20*time.Millisecond, 10*time.Second
 			w.found()
 			w.startTraffic()
@@ -486,5 +488,25 @@ func TestAChildsEventsDoNotPassItsParents(t *testing.T) {
 		release(false)
 		s.pass(10 * time.Second)
 		events.check()
+	})
+}
+
+func TestALockEndsThoughARecoveryHasUndoneItsHome(t *testing.T) {
+	inCradleOf(t, 2, func(c *cradle) {
+		const whole, home = 1, 3
+		c.setup.profile = beyond
+		m := c.leader(whole)
+		facts := m.replicas[whole].replica.Facts()
+		c.ledger(whole).rebuilds = []uint64{facts.Config.Version}
+		c.order(m, &wire.Rebuild{Replica: facts, Term: facts.Term, Version: facts.Config.Version, NextID: facts.Config.NextID, KnowsSplits: true})
+		for _, other := range slices.DeleteFunc(facts.Config.VoterNodes(), func(id cluster.NodeID) bool { return id == m.id })[:2] {
+			c.destroy(c.homes[other])
+		}
+		c.awaitHealth("after a recovery", healTime)
+		var share command.Share
+		share.Add(0, command.Words("INCR", c.keyIn(parent, 0)))
+		birth := uint64(c.sender.process.clocks().Wall)
+		c.step(wire.Step{Kind: wire.Prepare, ID: wire.TxnID{Session: 1, Number: 1}, Home: home, Birth: birth, Patience: time.Second, Body: share.PrepareBody(resp.RESP2)})
+		c.expect("a transaction commits without its home", parent, "INCR "+c.keyIn(parent, 0), ":1")
 	})
 }

@@ -46,6 +46,22 @@ func (l *Leader) Halved(index uint64) *Leader {
 	return next
 }
 
+// revive is TakeErrand for a shard that is not here. If a recovery has undone its split, the transactions that name it
+// would stay open for ever. So the shard that has its hashes splits again, and a repeat of the errand finds it.
+func (f *Front) revive(id cluster.ShardID) (taken bool, leader cluster.NodeID) {
+	for ; f.Spec.BornAt(id) > 0; id = f.Spec.Parent(id) {
+		switch s := f.host.Shard(f.Spec.Parent(id)); {
+		case s == nil || s.depth() >= f.Spec.BornAt(id) || !s.group.Config().Rebuilt():
+		case s.leader == nil:
+			return false, s.group.LiveLeader()
+		default:
+			s.leader.Divide()
+			return true, 0
+		}
+	}
+	return false, 0
+}
+
 func (s *Shard) depth() cluster.Depth { return s.group.Config().Depth }
 
 // fits reports whether a request was sent for the shard's depth. What comes from another shard has none.

@@ -110,7 +110,7 @@ func (f *Front) Errands() []wire.Errand {
 func (f *Front) TakeErrand(e *wire.Errand) (taken bool, leader cluster.NodeID) {
 	s := f.host.Shard(e.To)
 	if s == nil {
-		return false, 0
+		return f.revive(e.To)
 	}
 	l, step := s.leader, wire.DecodeStep(e.Step)
 	if l == nil {
