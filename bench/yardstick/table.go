@@ -11,6 +11,7 @@ import (
 
 // printTable has a row for each store. Its ratio is of CPU in all, to the first store's.
 // Busiest is the largest share of the time that any node's one thread has worked. Near 1, that is the limit.
+// Nodes renew the figure about once a second, so it is rough in short runs.
 func printTable(measure string, names []string, results []result) {
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(w, "%s\tops/s\tp50 ms\tp99 ms\tratio\tCPU µs\tsystem calls\tswitches\tallocations\tpackets\tby UDP\tbare\tbytes\tbusiest\tload µs\t\n", measure)
