@@ -8,3 +8,4 @@
 | `admin`'s `TestInit` | No count of shards is an error | More cells than shards is an error | The count may now be left out |
 | `admin`'s mock fleet | Its atlas always had two rows | It has one for each cell | A further row now means an added cell |
 | The plant "a planner has the last copy that stays deleted" | | The same edit, after a variable was renamed | |
+| The simulation's frames | Recycled, and their polls' bodies spoilt, as soon as they were received | Recycled after the step, as the real loop does | A carrier rightly passes a body on within the step. It sent a spoilt one, which failed a rare seed as not linearizable. Whatever is kept past a step still shows |
