@@ -19,6 +19,7 @@ The transport judges each frame and datagram before it makes a route or delivers
 - **Kinds of message are allowed by a list,** and for two of them the fields. `Describe` can pledge a machine to a founding, and `Ping` can carry a clock or an address to dial.
 - **It cannot speak as a node.** A connection becomes the route to whichever id its frames name, so even a ping would have taken over a node's traffic. Asking the roster was rejected: it does not know other cells, or nodes yet to join. Nodes' ids were always odd, so all others now take even ones.
 - **It cannot reach another gateway.** It may send no reply, and no request with a trail. Whoever dials takes only the cluster's key, and a datagram's key comes from such a connection.
+- **It cannot shut or open a shard.** The transport reads no body, so such a request carries a flag that it judges, and without which the shard refuses.
 - **It opens no connection for copies,** which also carry the tasks of backups.
 
 ce999f9 does not know the key, and refuses it. An old program takes the line for an ordinary secret, which nobody accepts. Both were tried on real processes.

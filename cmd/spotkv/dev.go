@@ -54,6 +54,8 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	seed, err := startDevCluster(serving, lifetime, nodes, dir)
 	if err == nil {
 		err = c.serve(serving, seed, fate)
+	} else if c.Dir != "" && errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w\nPart of %s is probably missing or damaged. Delete all of it to start empty", err, c.Dir)
 	}
 	if serving.Err() != nil {
 		err = nil

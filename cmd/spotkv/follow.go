@@ -83,6 +83,9 @@ func (c *importCommand) runLive(ctx context.Context) error {
 		return err
 	}
 	defer session.Close()
+	if err := session.CheckOperator(); err != nil {
+		return err
+	}
 	to := &follow.Target{Cluster: session, Parallel: given(c.Parallel, followParallel), Patience: c.Patience, Tell: func(news string) { fmt.Fprintln(os.Stderr, news) }}
 	switch {
 	case c.Abandon:

@@ -26,6 +26,9 @@ def story():
     def operators():
         refused("drain", "n2")
         refused("standbys", "off")
+        refused("growth", "off")
+        refused("import", "--follow", f"redis://{free_address()}")
+        refused("import", "--abandon")
         refused("backup", "--to", fleet.path("backup"))
         refused("node", "--dir", fleet.path("impostor"), "--listen", free_address(), "--pool", "p", "--zone", "z0")
         expect(fleet.command("status", "--secret-file", lesser).returncode == 0, "the gateways' secret gets no status")

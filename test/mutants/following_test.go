@@ -19,6 +19,12 @@ func TestFollowingMutants(t *testing.T) {
 		"a follower's keys expire":                {lifetimes, edit{"redis/command/head.go", "if x.following {", "if false {"}},
 		"an earlier run goes on writing": {catcher{follow, "^TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd$", "want"},
 			edit{shard, "case p.Runner != a.Runner:", "case false:"}},
+		"a gateway may end a follow": {catcher{follow, "^TestOnlyAnOperatorShutsOrOpens$", "want"},
+			edit{shard, "case !x.Operator:", "case false:"}},
+		"any server passes for the plan's": {catcher{follow, "^TestAnotherSourceThanThePlansIsRefused$", "want"},
+			edit{"ops/follow/servers.go", "return s.history == p.History ||", "return true ||"}},
+		"a cut-over is finished without its fence": {catcher{follow, "^TestACutOverIsFinishedOnlyBehindItsFence$", "want"},
+			edit{"ops/follow/cutover.go", "if !writesStopped {", "if false {"}},
 		"a child is open": {catcher{"core/replica/serve", "^TestTheDoorLastsThroughCopiesAndSplits$", "want"},
 			edit{"core/replica/serve/halves.go", " Shut: l.Shut,", ""}},
 	} {

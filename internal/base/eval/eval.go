@@ -118,6 +118,8 @@ type Call struct {
 	Parcel *Parcel
 	// Shut means that the shard follows another server. It then takes no client's write, and no key is garbage.
 	Shut bool
+	// Operator means that the request may change that.
+	Operator bool
 	// Now is the shard's time.
 	Now cluster.Millis
 	// Unsure means that Now may trail, so that no lifetime may begin by it. It is never so for a write.

@@ -18,6 +18,8 @@ func (f *Frame) BeyondGateways() string {
 	for i := range f.Requests {
 		if f.Requests[i].Trail != (Trail{}) { // its reply would reach another gateway
 			return "a request in another's name"
+		} else if f.Requests[i].Operator {
+			return "an operator's request"
 		}
 	}
 	for _, c := range f.Control {

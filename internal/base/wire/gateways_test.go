@@ -23,6 +23,7 @@ func TestGatewaysMaySendOnlyQuestionsAndTheirOwnRequests(t *testing.T) {
 		{Shard: []ShardMessage{{}}},
 		{Replies: []Reply{{}}},
 		{Requests: []Request{{}, {Trail: Trail{0, 4}}}},
+		{Requests: []Request{{}, {Operator: true}}},
 		{Control: []Control{&Ping{}, &Describe{Pledge: 1}}},
 		{Control: []Control{&Ping{ReplyTo: "127.0.0.1:1"}}},
 		{Control: []Control{&Ping{AskTime: true}}},

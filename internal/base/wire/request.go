@@ -20,6 +20,8 @@ type Request struct {
 	Attempt uint32
 	Shard   cluster.ShardID
 	Write   bool
+	// Operator lets the body shut or open the shard. It is beyond the gateways' secret.
+	Operator bool
 	// Depth is the shard's, as the sender believes. The shard evaluates nothing that was sent for another, and so nothing
 	// from release 0.7 once it has split. A step that only ends a transaction is taken at any depth.
 	Depth cluster.Depth
@@ -171,7 +173,7 @@ func (q *Request) append(dst []byte) []byte {
 		codec.Flag(q.Inquiry), uint64(q.Trail[0]), uint64(q.Trail[1]), uint64(q.Trail[2]), uint64(q.Casualties[0]), uint64(q.Casualties[1]),
 		uint64(q.Offer), uint64(q.Stamp), q.WantedEpoch, uint64(q.Age),
 		uint64(q.Sent), uint64(q.Leeway), uint64(q.TagGroup), uint64(q.Lapses), uint64(q.Watch),
-		uint64(q.Poll.Also[0]), uint64(q.Poll.Also[1]), codec.Flag(q.Poll.AlsoLeads), uint64(q.Depth),
+		uint64(q.Poll.Also[0]), uint64(q.Poll.Also[1]), codec.Flag(q.Poll.AlsoLeads), uint64(q.Depth), codec.Flag(q.Operator),
 	}, q.Body)
 }
 
@@ -187,7 +189,7 @@ func (q *Request) read(r *codec.Reader) {
 		Watch: Watch(f.Uint()),
 	}
 	q.Poll.Also, q.Poll.AlsoLeads = [2]cluster.NodeID{cluster.NodeID(f.Uint()), cluster.NodeID(f.Uint())}, f.Bool()
-	q.Depth = cluster.Depth(f.Uint())
+	q.Depth, q.Operator = cluster.Depth(f.Uint()), f.Bool()
 	q.Body = f.Bytes()
 	if f.End(); len(q.Body) > MaxRequestBytes {
 		r.Fail()

@@ -80,6 +80,8 @@ func newComparison(ctx context.Context, from Source, to *Target) (c *comparison,
 		return nil, err
 	} else if c.pact.Stage != command.Following || len(c.plan.Parts) == 0 {
 		return nil, ErrNotFollowing
+	} else if err := from.checkIs(ctx, c.plan.Parts); err != nil {
+		return nil, err
 	}
 	for i, p := range c.plan.Parts {
 		f, err := from.find(ctx, &p)

@@ -34,13 +34,19 @@ type Outcome struct {
 }
 
 // CutOver compares both sides, stops the source's writes, waits for the last, and opens the cluster. If it fails
-// before it has begun to open it, the source takes writes again. Otherwise a second call finishes the work.
+// before it has begun to open it, the source takes writes again. Otherwise a second call finishes the work, if the fence still stands.
 //
 // If the caller has stopped the writes, it compares nothing, and only makes sure that none comes for a moment.
 func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (o Outcome, err error) {
-	if pact, _, err := to.planned(ctx); err != nil {
+	if pact, p, err := to.planned(ctx); err != nil {
 		return o, err
 	} else if pact.Stage == command.Ending {
+		if !writesStopped {
+			if err := from.checkFenced(ctx, p.Parts); err != nil {
+				return o, fmt.Errorf("an earlier cut-over was cut short, and the cluster lacks any write that the source has taken since: %w\n"+
+					"If you know that it took none, pass --writes-stopped. Otherwise --abandon, empty the cluster, and start over", err)
+			}
+		}
 		return o, to.takeOver(ctx, pact)
 	}
 	session, hangUp := context.WithCancelCause(ctx)
@@ -72,6 +78,21 @@ func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (
 		return o, errors.Join(err, f.lift(context.WithoutCancel(ctx), to))
 	}
 	return Outcome{c.Verdict, time.Since(began)}, err
+}
+
+// checkFenced returns an error unless every master refuses writes.
+func (s *Source) checkFenced(ctx context.Context, parts []Part) error {
+	for _, p := range parts {
+		servers, err := s.find(ctx, &p)
+		if err != nil {
+			return err
+		}
+		is, err := servers.master.setting(fenceSetting)
+		if servers.close(); err != nil || is != fenceValue {
+			return cmp.Or(err, fmt.Errorf("%s takes writes again", servers.master.addr))
+		}
+	}
+	return nil
 }
 
 // checkQuiet catches up, and fails if a master takes a write meanwhile.
@@ -219,6 +240,8 @@ func (f *fence) lift(ctx context.Context, to *Target) (failures error) {
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s may still refuse writes, until it gets CONFIG SET %s %s: %w", p.addr, fenceSetting, p.was, err))
+		} else if p.was == fenceValue {
+			failures = errors.Join(failures, fmt.Errorf("%s still refuses writes, since an earlier cut-over left its %s at %s", p.addr, fenceSetting, fenceValue))
 		}
 	}
 	if failures == nil {

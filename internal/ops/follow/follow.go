@@ -113,6 +113,8 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 		if p.Parts, err = f.From.parts(ctx); err != nil {
 			return nil, err
 		}
+	} else if err := f.From.checkIs(ctx, p.Parts); err != nil {
+		return nil, err
 	}
 	pact, positions, err := f.To.shut(ctx, pact, len(p.Parts))
 	if err != nil {

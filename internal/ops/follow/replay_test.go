@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -209,6 +210,87 @@ func TestACutOverNeverOpensAHalfMadeCopy(t *testing.T) {
 	b.want("incr n", "-READONLY")
 	must(t, Abandon(t.Context(), b.Target))
 	b.want("incr n", ":1")
+}
+
+func TestOnlyAnOperatorShutsOrOpens(t *testing.T) {
+	b := newBench(t, 1)
+	job := b.start().author.Runner
+	for _, stage := range []command.Stage{command.Following, command.Ending, command.Open} {
+		pact := command.Pact{Job: job, Runner: job + 1, Stage: stage}
+		done := make(chan router.Result, 1)
+		b.Submit(router.Call{To: home, Write: true, Body: command.Body(pact.Enter()), Done: func(r router.Result) { done <- r }})
+		_, err := command.Reply((<-done).Body)
+		wantError(t, err, "only an operator")
+	}
+}
+
+func TestAWaitForAShardIsExplained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, told := newBench(t, 1), ""
+		b.Patience, b.Tell = 3*tellEvery, func(news string) { told += news }
+		b.shards.Intercept = func(router.Call, func() router.Result) router.Result {
+			return router.Result{Err: fmt.Errorf("%w: no room", router.ErrNotApplied)}
+		}
+		if wantError(t, Abandon(t.Context(), b.Target), "gave up"); strings.Count(told, "no room") != 3 {
+			t.Errorf("got %q, want the cause three times", told)
+		}
+	})
+}
+
+// fakeMaster answers INFO, and CONFIG GET with one value.
+func fakeMaster(t *testing.T, setting string) Source {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	addr := listener.Addr().String()
+	go func() {
+		for c, err := listener.Accept(); err == nil; c, err = listener.Accept() {
+			in := bufio.NewReader(c)
+			for v, _, err := readValue(in, 1); err == nil; v, _, err = readValue(in, 1) {
+				reply := resp.AppendCommand(nil, fenceSetting, setting)
+				if command.Is(v.Items[0].Text, "info") {
+					reply = resp.AppendBulk(nil, "redis_version:7\nrole:master\nmaster_replid:"+addr)
+				}
+				_, _ = c.Write(reply)
+			}
+			c.Close()
+		}
+	}()
+	return Source{Addrs: []string{addr}}
+}
+
+// copied leaves the plan of a follower that has caught up, and returns its job.
+func (b *bench) copied(from Source) uint64 {
+	job := b.start().author.Runner
+	f := &Follower{To: b.Target, runner: job, plan: plan{Job: job, Parts: []Part{{Slots: allSlots, Addrs: from.Addrs, History: from.Addrs[0], Copied: true}}}}
+	must(b.t, f.save(b.t.Context()))
+	return job
+}
+
+func TestAnotherSourceThanThePlansIsRefused(t *testing.T) {
+	b, first, other := newBench(t, 1), fakeMaster(t, "0"), fakeMaster(t, "0")
+	b.copied(first)
+	_, err := newComparison(t.Context(), other, b.Target)
+	wantError(t, err, "no part of that source")
+	_, err = (&Follower{From: other, To: b.Target}).begin(t.Context())
+	wantError(t, err, "no part of that source")
+	for _, f := range []*Follower{{From: first, To: b.Target}, {From: other, To: b.Target, Afresh: true}} {
+		_, err = f.begin(t.Context())
+		must(t, err)
+	}
+}
+
+func TestACutOverIsFinishedOnlyBehindItsFence(t *testing.T) {
+	for setting, reply := range map[string]string{fenceValue: ":1", "0": "-READONLY"} {
+		b, from := newBench(t, 1), fakeMaster(t, setting)
+		ending := command.Pact{Job: b.copied(from), Stage: command.Ending}
+		_, err := b.ask(t.Context(), home, true, ending.Enter())
+		must(t, err)
+		if _, err = CutOver(t.Context(), from, b.Target, false); setting != fenceValue {
+			wantError(t, err, "takes writes again")
+		}
+		b.want("incr n", reply)
+	}
 }
 
 func TestFollowingWaitsForTheUpgrade(t *testing.T) {

@@ -178,6 +178,34 @@ func (s *Source) parts(ctx context.Context) (parts []Part, err error) {
 	return parts, nil
 }
 
+// checkIs returns an error if the operator has named another source than that of a plan, which has addresses of its own.
+func (s *Source) checkIs(ctx context.Context, parts []Part) error {
+	var failure error
+	for _, addr := range s.Addrs {
+		if slices.ContainsFunc(parts, func(p Part) bool { return p.had(addr) }) {
+			return nil
+		}
+		named, err := s.visit(ctx, addr)
+		if err != nil {
+			failure = cmp.Or(failure, err)
+			continue
+		}
+		if named.close(); slices.ContainsFunc(parts, named.belongsTo) {
+			return nil
+		}
+		failure = fmt.Errorf("the cluster follows %s, and %s is no part of that source: name the first, or start the follower with --afresh to replace its keys", parts[0].Addrs[0], addr)
+	}
+	return failure
+}
+
+func (p *Part) had(addr string) bool { return slices.Contains(p.Addrs, addr) }
+
+// belongsTo reports whether a server shares a part's stream, or points to one of its servers.
+func (s *standing) belongsTo(p Part) bool {
+	return s.history == p.History || s.former == p.History || slices.ContainsFunc(s.peers, p.had) ||
+		slices.ContainsFunc(s.owners, func(o owner) bool { return p.had(o.addr) })
+}
+
 // family is the servers of one part that answer.
 type family struct {
 	master *server

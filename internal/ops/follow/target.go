@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,9 @@ type Target struct {
 	Patience time.Duration
 	// Tell is given what an operator should know meanwhile. It must be safe for concurrent use.
 	Tell func(news string)
+
+	// waitToldIn numbers the last span of tellEvery in which a wait for a shard was told.
+	waitToldIn atomic.Int64
 }
 
 func pause(ctx context.Context, d time.Duration) error {
@@ -52,7 +56,7 @@ func pause(ctx context.Context, d time.Duration) error {
 func (t *Target) call(ctx context.Context, to cluster.HashRange, write bool, body []byte) ([]byte, error) {
 	for began := time.Now(); ctx.Err() == nil; _ = pause(ctx, retryPause) {
 		done := make(chan router.Result, 1)
-		t.Submit(router.Call{To: to, Write: write, AtLeader: true, Body: body, Done: func(r router.Result) { done <- r }})
+		t.Submit(router.Call{To: to, Write: write, Operator: write, AtLeader: true, Body: body, Done: func(r router.Result) { done <- r }})
 		select {
 		case <-ctx.Done():
 		case r := <-done:
@@ -60,6 +64,8 @@ func (t *Target) call(ctx context.Context, to cluster.HashRange, write bool, bod
 				return r.Body, r.Err
 			} else if time.Since(began) >= t.Patience {
 				return nil, fmt.Errorf("gave up on shard %d after %v: %w", t.Map().ShardOf(to.First), t.Patience, r.Err)
+			} else if span := time.Now().UnixNano() / int64(tellEvery); t.waitToldIn.Swap(span) != span {
+				t.tellf("Waiting for shard %d: %v", t.Map().ShardOf(to.First), r.Err)
 			}
 		}
 	}

@@ -196,6 +196,8 @@ func enterPact(x *request, args Args) error {
 		return err
 	case x.Format < cluster.Format6:
 		return ErrOldNodes
+	case !x.Operator:
+		return Errorf("only an operator's request may begin or end a follow")
 	case asked.Job < own.Job || (asked.Stage == Following && asked.Runner < own.Runner):
 		return ErrSuperseded
 	case asked.Job == own.Job && asked.Stage != Open && (own.Stage == Open || own.Stage > asked.Stage):

@@ -92,6 +92,7 @@ func (l *Leader) write(q *request) {
 // prepareRequest sets up a call for a request that is to see the end of the log, and returns what to evaluate.
 func (l *Leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
 	l.prepareWrite(call)
+	call.Operator = q.Operator
 	if call.Index = l.awaitedBy(q, call); q.delivery != nil {
 		call.Parcel = &q.delivery.Parcel
 	}

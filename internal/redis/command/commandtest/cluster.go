@@ -33,6 +33,7 @@ type Shard struct {
 	clock     eval.Clock
 	outbox    outbox
 	shut      bool
+	operator  bool
 	stamp     uint64
 	due       cluster.Millis
 	txns      *txns.Table
@@ -53,7 +54,7 @@ func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call
 	now = now.Add(-s.Trails)
 	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Lead: s.Lead, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Locks, s.Last.Index, s.Last.Deleted = s.txns.Locks(), s.stamp, s.deleted
-	s.Last.Unsure, s.Last.Shut = s.Trails > 0, s.shut
+	s.Last.Unsure, s.Last.Shut, s.Last.Operator = s.Trails > 0, s.shut, s.operator
 	s.Last.Notify, s.Last.Parcel = s.outbox.Kinds, s.outbox.parcel
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last

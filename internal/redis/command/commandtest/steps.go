@@ -39,7 +39,7 @@ func (c *Cluster) run(call router.Call) {
 	s := c.shards[id]
 	now := cluster.Millis(time.Now().UnixMilli()) - s.Lead
 	var reply []byte
-	s.Last.Blocked = nil
+	s.Last.Blocked, s.operator = nil, call.Operator
 	if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Glance {
 		call.Body = step.Body
 	}
