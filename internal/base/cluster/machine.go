@@ -85,6 +85,7 @@ func (m *Machine) Choked() bool { return m.Full && m.later().Choked }
 func (m *Machine) SetChoked(choked bool) { m.editLater(func(l *laterFields) { l.Choked = choked }) }
 
 // Restarted reports whether a node has run only briefly since a restart, and so may be crashing again and again.
+// A planner that keeps standing still says so too.
 func (m *Machine) Restarted() bool { return m.later().Restarted }
 
 // SetRestarted is for the machine's owner.

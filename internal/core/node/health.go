@@ -36,7 +36,8 @@ type health struct {
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// probing is when an empty write to the log began, until it is durable.
-	probing time.Duration
+	probing     time.Duration
+	standstills standstills
 }
 
 // Notify takes the cloud's latest word on this machine.
@@ -131,9 +132,7 @@ func (n *Node) tickHealth() {
 		jumped = (announced - left).Abs() > time.Second/2
 	}
 	atRisk := n.now.Mono < h.atRiskUntil || distant
-	if n.now.Mono-n.inquiry.began >= provenAfter && self.Restarted() {
-		n.roster.Announce(func(m *cluster.Machine) { m.SetRestarted(false) })
-	}
+	h.standstills.announce(n.roster, n.inquiry.began, n.now.Mono)
 	n.space.tick()
 	n.probeDisk()
 	shortage := n.env.Disk.Shortage()
