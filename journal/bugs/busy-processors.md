@@ -1,4 +1,4 @@
-# On busy processors p99 is over 50 ms, and the full fleet has not carried its rate (open)
+# On busy processors p99 is over 50 ms, and the full fleet is not steady (open)
 
 **Found by** model-made runs on separate virtual machines, on shared hosts.
 
@@ -7,7 +7,7 @@ At `19472a2`, 2,060 nodes carried 300,000 operations a second, and answered noth
 
 **Cause,** as far as it is known. The calm is over the limit too, so what lacks is headroom, and not a smoother wave. Those machines also tunnel their packets on their own cores.
 
-**Fix.** None where all processors are busy. [Starved machines](../starved-machines.md) are now passed over. [The collapse](busy-cell-collapses.md) is mended, so a cell now refuses its excess. The full fleet has not been run since.
+**Fix.** None where all processors are busy. [Starved machines](../starved-machines.md) are now passed over. [The collapse](busy-cell-collapses.md) is mended, so a cell now refuses its excess. [The full fleet](../full-fleet.md) now carries its rate, with a p99 of 590 ms and some errors.
 
 **What else was tried.** Promotions were spread over 20 s, alone and with two prototypes for leadership transfers and followers' entries. With 40% of the processors taken away, a wave's p99 stayed at 48 to 71 ms, against 53 to 62 without them.
 
