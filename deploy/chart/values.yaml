@@ -8,6 +8,8 @@ cloud: ""
 imagePullSecrets: []
 # The Secret with cluster.secret, gateway.secret, http.password and users.acl.
 secret: spotkv
+# Whether an installation founds the cluster. To `helm template` and Argo CD every run is one, so there turn this off after the first.
+found: true
 
 # Nodes on spot machines, one on each. Their data lasts as long as their pods.
 spot:
@@ -15,7 +17,7 @@ spot:
   replicas: 12
   # They run only on machines with the label spotkv-pool, and spread evenly over its values.
   nodeSelector: {}
-  tolerations: [{key: spotkv, operator: Exists}]
+  tolerations: [{key: spotkv, operator: Exists}, {key: kubernetes.azure.com/scalesetpriority, operator: Exists}]
   cpu: 1
   memoryMB: 3072
   diskGB: 72

@@ -34,6 +34,12 @@ resource "aws_security_group" "machines" {
       self        = true # the load balancer
     }
   }
+  ingress {
+    protocol    = "tcp"
+    from_port   = 22
+    to_port     = 22
+    cidr_blocks = var.ssh.cidrs
+  }
   egress {
     protocol    = "-1"
     from_port   = 0

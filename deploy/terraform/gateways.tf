@@ -3,6 +3,7 @@ resource "aws_launch_template" "gateway" {
   image_id               = var.image_id
   instance_type          = var.gateways.type
   vpc_security_group_ids = [aws_security_group.machines.id]
+  key_name               = var.ssh.key_name
   user_data              = local.boot.gateway
   iam_instance_profile {
     name = aws_iam_instance_profile.machine["gateway"].name

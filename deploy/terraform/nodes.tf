@@ -14,6 +14,7 @@ resource "aws_instance" "seed" {
   ami                  = var.image_id
   instance_type        = var.on_demand.type
   iam_instance_profile = aws_iam_instance_profile.machine["node"].name
+  key_name             = var.ssh.key_name
   user_data_base64     = local.boot.seed
   tags                 = { Name = "${var.name}-seed-${count.index}" }
   primary_network_interface {
@@ -24,7 +25,7 @@ resource "aws_instance" "seed" {
   }
   # A change would erase all their disks at once. Apply it to one at a time, with -replace.
   lifecycle {
-    ignore_changes = [ami, instance_type, user_data_base64]
+    ignore_changes = [ami, instance_type, key_name, user_data_base64]
   }
 }
 
@@ -34,6 +35,7 @@ resource "aws_launch_template" "spot" {
   image_id               = var.image_id
   instance_type          = each.key
   vpc_security_group_ids = [aws_security_group.machines.id]
+  key_name               = var.ssh.key_name
   user_data              = local.boot.spot
   iam_instance_profile {
     name = aws_iam_instance_profile.machine["node"].name
@@ -91,9 +93,4 @@ output "founding_command" {
 output "security_group_id" {
   description = "Give it to machines that run Go clients, backups or an operator's commands."
   value       = aws_security_group.machines.id
-}
-
-output "role_names" {
-  description = "Attach to these what lets you log in, such as AmazonSSMManagedInstanceCore."
-  value       = { for role, it in aws_iam_role.machine : role => it.name }
 }

@@ -1,7 +1,7 @@
 terraform {
   required_version = ">= 1.7"
   required_providers {
-    aws = { source = "hashicorp/aws", version = "~> 6.0" }
+    aws = { source = "hashicorp/aws", version = "~> 6.46" }
   }
 }
 
@@ -32,6 +32,11 @@ variable "image_id" {
 variable "package" {
   description = "Where in S3 you put the Debian package that deploy/package built."
   type        = object({ bucket = string, key = string })
+}
+
+variable "ssh" {
+  description = "The key pair and the addresses by which operators log in."
+  type        = object({ key_name = string, cidrs = list(string) })
 }
 
 variable "client_cidrs" {

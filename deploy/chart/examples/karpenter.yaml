@@ -1,4 +1,4 @@
-# Six spot pools and one on-demand pool for Karpenter on AWS. Replace my-cluster, the role and the zones.
+# Six spot pools and one on-demand pool for Karpenter on AWS. Replace my-cluster, the role, the release and the zones.
 #
 # Each spot pool is one type in one zone. Its limit is a fifth of the fleet, rounded up: three machines
 # for the chart's twelve nodes. So no pool can take over the fleet, and five can stand in for six.
@@ -7,7 +7,8 @@ kind: EC2NodeClass
 metadata: {name: spotkv}
 spec:
   role: KarpenterNodeRole-my-cluster
-  amiSelectorTerms: [{alias: al2023@latest}]
+  # Name a release, as in al2023@v20260101. With latest, each new one would replace the whole fleet.
+  amiSelectorTerms: [{alias: al2023@RELEASE}]
   subnetSelectorTerms: [{tags: {karpenter.sh/discovery: my-cluster}}]
   securityGroupSelectorTerms: [{tags: {karpenter.sh/discovery: my-cluster}}]
   # Pods' data goes on the local NVMe.

@@ -1,5 +1,5 @@
 {{- /* An upgrade must never found an empty cluster in place of one that is down. */ -}}
-{{- if .Release.IsInstall }}
+{{- if and .Values.found .Release.IsInstall }}
 {{- $it := dict "root" . "role" "founding" "own" .Values.gateway }}
 apiVersion: batch/v1
 kind: Job

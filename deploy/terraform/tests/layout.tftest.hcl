@@ -17,6 +17,7 @@ variables {
   subnet_ids   = ["subnet-a", "subnet-b", "subnet-c"]
   image_id     = "ami-1"
   package      = { bucket = "packages", key = "spotkv.deb" }
+  ssh          = { key_name = "operators", cidrs = ["10.0.9.0/24"] }
   client_cidrs = ["10.0.0.0/16"]
 }
 
