@@ -20,7 +20,6 @@ var waiterMutants = []struct {
 	{"an exchange that takes a parcel twice", "events did not come once", edit{"redis/command/eventkinds.go", "term, index := r.Uint(), r.Uint()", "term, index := 0*r.Uint(), uint64(0)"}},
 	{"a parcel that is never sent again", "events did not come once", edit{"core/replica/serve/outbox.go", "w.resendAt = f.now + w.pause", "w.resendAt = f.now + time.Hour"}},
 	{"events that are forgotten before their receipt", "events did not come once", edit{"core/replica/serve/outbox.go", "{Forwarded: w.received, Events:", "{Forwarded: w.leader.last, Events:"}},
-	{"parcels whose floor bars errands", "failed or stalled|does not answer", edit{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"}},
 	{"an alarm that is not set again", "told of late", edit{"redis/command/alarms.go", "if due != 0 && EventKinds", "if false && EventKinds"}},
 }
 
@@ -53,4 +52,10 @@ func TestWatchMutants(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestParcelFloorMutant(t *testing.T) {
+	t.Parallel()
+	simulated("TestAParcelsFloorBarsNoErrand", "does not serve").
+		catch(t, edit{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"})
 }

@@ -118,3 +118,18 @@ func TestEventsThatCannotLeaveHoldUpNoWriteAndFillNoNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAParcelsFloorBarsNoErrand(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		for range 300 { // a parcel's floor trails the log
+			c.do(parent, "INCR other")
+		}
+		c.operator.send(c.leader(parent), &wire.Errand{Delivery: &wire.Delivery{Body: body("INCR parcels")}})
+		c.pass(time.Second)
+		c.expect("a parcel is not taken", parent, "INCR parcels", ":2")
+		var share command.Share
+		share.Add(0, command.Words("INCR", "locked"))
+		c.step(wire.Step{Kind: wire.Prepare, ID: wire.TxnID{Session: 1, Number: 1}, Birth: 1, Patience: time.Second, Body: share.PrepareBody(resp.RESP2)})
+		c.expect("an abandoned transaction commits", parent, "INCR locked", ":1")
+	})
+}
