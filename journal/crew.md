@@ -55,6 +55,31 @@ Now the poller and the router put a client on one queue. A worker takes up to 16
 Near saturation most reads go to leaders. A leader confirmed them with the other voter of its own zone first, a rule from before teams.
 That voter is lazy, so it was woken for frames that held nothing else. Teammates get a frame in every step anyway. The price is that both questions cross zones, where one did.
 
+## Where it stands
+
+`ad06234e` against `ce999f9`, on an otherwise idle machine of 32 cores. It has all other work up to then too. The host was busy during the old build's third `bench/compare`.
+
+| Measure | `ce999f9` | Now | Target |
+|---|--:|--:|--:|
+| Peak of `bench/compare --quick`, thousands a second | 89, 116, 63 | 131, 155, 142 | About 230 |
+| CPU an operation there, µs | 161, 124, 191 | 93, 85, 84 | About 60 |
+| p50 at 5,000 a second, ms | 1.07, 1.00, 2.85 | 0.89, 0.94, 1.14 | No worse |
+| p99 there | 3.39, 3.04, 11.39 | 2.66, 2.62, 3.20 | No worse |
+| `bench/yardstick` on twelve nodes, µs | 554+237, 513+215, 539+226 | 535+264, 450+228, 466+233 | |
+| As a ratio | 1 | **1.01, 0.93, 0.91** | 0.40 |
+| p50 there | 0.82, 0.75, 0.78 | 0.90, 0.79, 0.82 | |
+| The ratio with `--tick always`, at a p50 of 7.2 to 7.6 ms | | 0.55, 0.53, 0.54 | 0.40 |
+| `cell-overload.yaml`: served a second | | 8,429, 9,040, 6,497 | 7,500 |
+| Its errors; its false verdicts | | 0, 0, 11; 228, 315, 605 | None |
+
+- The yardstick's three builds ran at once, each on eight cores of its own. Earlier ratios were taken with two builds on the same crowded cores, where some nodes ticked. On quiet ones none does, and a gateway still takes 3 to 11% more than at `ce999f9`.
+- With ticks, an operation is three times the floor of 0.18. At the peak it is 1.4 times what the target allows.
+- etcd was not in this run. Against its earlier 76,900, the peak is 1.7 to 2.0 times. Its best samples within the limit were 74,000, 58,000 and 30,000 in the run below.
+- All three overload runs failed the scenario, also by a worst p99 of 0.84 to 0.98 s against 0.5.
+- In the first run, three samples on 4,096 connections or more had p99s of 340 to 455 ms, and a longest wait of 1.6 s. That did not recur, and was not traced.
+
+An earlier run met a host that kept its processors waiting for up to a quarter of the time. It shows only that: `ce999f9` had peaks of 107, 51 and 19 thousand, `f57aa524` 69, 37 and 73, and etcd 19, 58 and 17.
+
 ## What is left
 
 The profiles are flat. At the peak, no function of a node's thread takes over 3% of it by itself, and the largest are first touches of a shard's state.
