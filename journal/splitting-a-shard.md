@@ -24,10 +24,10 @@ Six nodes and the gateway had eight cores to themselves, but shared a busy disk 
 | Rows in memory | Longest call amid the splits, each run | Longest in as many calm seconds |
 |---|---|---|
 | Copied | 154, 171, 123, 96 ms | 46, 21, 216, 17 ms |
-| Cut | 741, 67, 61, 79, 70 ms | 26, 40, 17, 19, 50 ms |
+| Cut | 741, 67, 61, 79, 70, 102, 97 ms | 26, 40, 17, 19, 50, 24, 21 ms |
 
 In the run of 741 ms only writes were slow, as in the calm one of 216 ms, so the shared disk is the likely cause. That was not shown.
-The benchmark has timed a bare sync since then. Its longest took 77 and 33 ms in the last two runs.
+The benchmark has timed a bare sync since then. Its longest took 77, 33, 76 and 56 ms in the last four runs.
 
 ## What the first design lacked
 

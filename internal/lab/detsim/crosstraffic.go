@@ -394,7 +394,7 @@ func (w *world) overwriteWatched() {
 		var err error
 		// A gateway that has given a shard up asks afresh only after a second.
 		w.await(2*time.Second, func() bool {
-			_, err = w.awaitWrite(g.shardOf(key), g.db, []string{"SET", key, ""})
+			_, err = w.awaitWrite(w.shardOf(key), g.db, []string{"SET", key, ""})
 			return !errors.Is(err, router.ErrNotApplied)
 		})
 		if err != nil {
