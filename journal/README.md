@@ -82,6 +82,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Request tokens](request-tokens.md)
 - [Trains: order and transactions in one saved round](trains.md)
 - [Scripts across tags run beside their data](beside-the-data.md)
+- [Shorter turns for trains](trains-turns.md)
+- [A dead gateway's keys wait for any shard of its train that is away](a-dead-gateway-and-an-away-shard.md)
 
 ## Storage
 
@@ -106,6 +108,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A thousand gateways, and a status that is right](many-gateways.md)
 - [Packets no larger than every path carries](packet-size.md)
 - [A map of shards](map-of-shards.md)
+- [The full fleet at its full rate](full-fleet.md)
 
 ## Speed
 
@@ -119,6 +122,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A lean write](lean-writes.md)
 - [Teams in replication](teams-in-replication.md)
 - [Teams, ticks and carried polls in a full cell](teams-in-a-full-cell.md)
+- [The gateway's crew, and what bounds the peak](crew.md)
 
 ## Operating
 
@@ -134,6 +138,11 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Which losses are terms](terms.md)
 - [A manual for its readers](manual.md)
 - [Backups that grow with the fleet](fleet-backups.md)
+- [Following a live Redis](following.md)
+- [Users, and rights that hold inside scripts](users.md)
+- [A lesser secret for gateways](gateways-secret.md)
+- [The chart, the image and the Terraform module](kubernetes.md)
+- [One process for a laptop](one-process.md)
 
 ## Testing
 
@@ -154,6 +163,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [An attempt to break trains and scripts across tags](trains-review.md)
 - [A test of the rewritten reads and writes, and of anchors](paths-review.md)
 - [A review of queues and of backups in a series](queues-and-backups-review.md)
+- [A review of users, the gateways' secret and following](review-of-rights-and-following.md)
 
 ## Figures of earlier releases
 
@@ -180,3 +190,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Keyspace events](keyspace-events.md)
 - [A stream is one counted tree](streams.md)
 - [Cluster clients, places, and the libraries that prove them](cluster-port-and-libraries.md)
+
+## Growth
+
+- [Splitting a shard inside its nodes](splitting-a-shard.md)
+- [Following splits](following-splits.md)
+- [When a shard splits, and what many small ones cost](when-to-split.md)
+- [Adding cells while serving](added-cells.md)

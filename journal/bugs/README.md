@@ -6,8 +6,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 - [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
-- [A BullMQ queue without a tag is refused on an overloaded machine](bullmq-refused-on-a-busy-machine.md)
-- [On busy processors p99 is over 50 ms, and the full fleet has not carried its rate](busy-processors.md)
+- [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
@@ -15,24 +14,19 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
+- [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
-- [The last writes die if a shard's only new copy crashes while it catches up](only-new-copy-crashes.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
-- [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
-- [After a pool is replaced, a fifth copy may wait two minutes for a zone](replacement-waits-for-a-zone.md)
-- [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
-- [An incremental backup inherits a damaged file, and exits with 0](series-inherits-damage.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
-- [With teams, repairs take longer and a wave moves twice its bytes](teams-repair-slowly.md)
 - [A long title in a password file is a password](title-is-a-password.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
@@ -62,8 +56,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A client whose command filled its packets was refused for good](ban-on-a-full-packet.md)
 - [Brief blips a minute apart emptied a sound machine](blips-empty-a-machine.md)
 - [A brief shortage at a merge ended the node with "a table is corrupt"](brief-shortage-exits.md)
+- [A BullMQ queue without a tag was refused on an overloaded machine](bullmq-refused-on-a-busy-machine.md)
 - [A busy cell collapsed, and stayed down](busy-cell-collapses.md)
 - [With large rows written in many shards, some were neither moved nor parked](busy-shards-not-parked.md)
+- [The only voter that reached the last machine was replaced, and the shard died](carrier-replaced.md)
 - [Voters that fell behind caught up slowly](catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
 - [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
@@ -174,6 +170,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A shard that is left with one pool keeps one copy](one-pool-keeps-one-copy.md)
 - [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](one-sided-secret.md)
+- [The last writes died if a shard's only new copy crashed while it caught up](only-new-copy-crashes.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
 - [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
 - [An export or a backup replaced another](output-overwritten.md)
@@ -181,6 +178,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
 - [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
 - [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
+- [Thousands of shards on one core did not always park in time](parking-late-on-one-core.md)
 - [An announced wave cost hundreds of shards their majority](parking-too-late.md)
 - [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
@@ -205,6 +203,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
 - [A replaced anchor deleted the only copy that stayed](replaced-anchor-deletes-last-copy.md)
 - [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
+- [After a pool is replaced, a fifth copy waited two minutes for a zone](replacement-waits-for-a-zone.md)
+- [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
 - [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
 - [Three fast clocks of eight expired a key early](restart-after-growth.md)
@@ -239,9 +239,12 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The simulation expected room on a disk that it had made too small](seed-disk-full-from-the-start.md)
 - [The simulation expected a leader after a blackout and a lost replica](seed-image-before-a-replica.md)
 - [A seed said that a large value was sent again](seed-large-value-detour.md)
+- [Late orders had a machine fetch one shard again and again](seed-late-salvage-orders.md)
 - [The simulation called a shard lost that was serving](seed-serving-shard-called-lost.md)
+- [A standby that had just stopped taking entries was promoted, and its shard stalled](seed-standby-chased.md)
 - [The simulation expected a write to be served just after a recovery](seed-write-just-after-a-recovery.md)
 - [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
+- [An incremental backup inherited a damaged file, and exited with 0](series-inherits-damage.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
 - [A zero in a script had the wrong sign](sign-of-zero.md)
@@ -273,6 +276,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [One full or hung disk blocked recover](survivor-disk-blocks-recover.md)
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
+- [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
