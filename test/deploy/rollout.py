@@ -100,9 +100,9 @@ def story():
     expect(writer.is_alive(), "at some moment no gateway took connections")
     stop.set()
     writer.join()
-    pairs = list(saved.items())
-    for at in range(0, len(pairs), 10):  # a thin link cannot carry them all within one hold
-        expect_saved(client, dict(pairs[at:at + 10]), 30, "after the consolidation")
+    pairs, step = list(saved.items()), 10 if MBIT else len(saved)  # a thin link cannot carry them all within one hold
+    for at in range(0, len(pairs), step):
+        expect_saved(client, dict(pairs[at:at + step]), 30, "after the consolidation")
     return f"all {len(saved)} saved writes are there, and {len(failed)} others got an error"
 
 

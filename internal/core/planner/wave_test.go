@@ -124,7 +124,7 @@ func TestPoolAndOneMoreSilently(t *testing.T) {
 	m := newModel(t, forty)
 	m.reclaim(0, append(m.pool(0), m.pool(4)[0])...)
 	bound := m.bound()
-	limit := max(deadAfter, missingAfter+detectTime+m.sourceTime()*3/2)
+	limit := min(max(deadAfter, missingAfter+detectTime+m.sourceTime()*3/2), UndatedTime) // or a worse placement would raise its own limit
 	m.run(limit)
 	atMost(t, "shards still down to three", m.count(func(s *replicaSet) bool { return m.safe(s) <= 3 }), 0)
 	atMost(t, "time to five copies", limit+m.heal(10*bound), 3*bound)
