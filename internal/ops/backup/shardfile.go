@@ -41,7 +41,12 @@ func newSpoolIn(dir string) (spool, error) {
 	return spool{file}, os.Remove(file.Name())
 }
 
+// reset empties the spool. It leaves an empty one alone: ext4 writes out a file that was ever truncated
+// to nothing when it is closed, even a deleted one, and the log's syncs would wait behind that.
 func (s spool) reset() error {
+	if size, err := s.Seek(0, io.SeekEnd); err != nil || size == 0 {
+		return err
+	}
 	if _, err := s.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
