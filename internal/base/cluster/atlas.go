@@ -33,6 +33,8 @@ type CellSummary struct {
 	GrowthSet Millis `json:"growth_set,omitempty"`
 	// Open means that a cell which was added has once had enough machines for shards. It stays set.
 	Open bool `json:"open,omitempty"`
+	// Vacant is as in Atlas.Vacant.
+	Vacant bool `json:"vacant,omitempty"`
 	// Shards counts the cell's, and Apart means that its running time is not every other cell's. Both are set only once there is Growth.
 	Shards int  `json:"shards,omitempty"`
 	Apart  bool `json:"apart,omitempty"`

@@ -64,7 +64,7 @@ func (a Atlas) ActiveFormat() Format {
 
 func (a Atlas) lowest(of func(*CellSummary) Format) (lowest Format) {
 	for i := range a {
-		if f := of(&a[i]); i == 0 || f < lowest {
+		if f := max(of(&a[i]), 1); !a[i].Vacant && (lowest == 0 || f < lowest) {
 			lowest = f
 		}
 	}

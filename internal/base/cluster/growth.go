@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 )
 
 // Growth is an operator's word on how a cluster grows. With none it keeps its shards and cells. It needs Format6.
@@ -75,4 +76,29 @@ func (s Spec) Home(hash uint64, homes int) CellID {
 // HomeOf returns the Home of a shard, which no split of it changes.
 func (s Spec) HomeOf(shard ShardID, homes int) CellID {
 	return s.Home(s.Hashes(shard, s.BornAt(shard)).First, homes)
+}
+
+// Vacant lists the cells that have no shard and can take none: one that is gathering machines, and those that have been
+// emptied since cells were added. Nothing waits for them, since they may have no machine left.
+func (a Atlas) Vacant() (cells []CellID) {
+	for i := range a {
+		if a[i].Vacant {
+			cells = append(cells, CellID(i))
+		}
+	}
+	return cells
+}
+
+// HomeAmong is HomeOf while some cells are vacant. Their shards belong where they did before, or else in the next cell.
+func (s Spec) HomeAmong(shard ShardID, homes int, vacant []CellID) CellID {
+	home := s.HomeOf(shard, homes)
+	for uint16(home) >= s.Cells && slices.Contains(vacant, home) {
+		home = s.HomeOf(shard, int(home))
+	}
+	for range vacant {
+		if slices.Contains(vacant, home) {
+			home = (home + 1) % CellID(homes)
+		}
+	}
+	return home
 }

@@ -42,6 +42,8 @@ type CellStatus struct {
 	// AnchorsLack is the bytes of on-demand space that it would take to anchor every shard.
 	AnchorsLack int64          `json:"anchors_lack_bytes,omitempty" cbor:",omitempty"`
 	Growth      cluster.Growth `json:"growth,omitzero"`
+	// Vacant are the other cells that the planner's atlas calls so.
+	Vacant []cluster.CellID `json:"vacant,omitempty"`
 	// Unknown counts the shards that no leader has reported.
 	Unknown int `json:"unknown,omitempty" cbor:",omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.

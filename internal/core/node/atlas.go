@@ -143,7 +143,7 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools()
 	// Seeds go by the rows to tell whether a cell is full.
-	urgent = urgent || row.Open != old.Open || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
+	urgent = urgent || row.Open != old.Open || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
 	changed := row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || (changed && c.now.Mono >= c.rowDue) {
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
@@ -278,7 +278,7 @@ func (c *cells) format() cluster.Format {
 }
 
 func (c *cells) homeOf(shard cluster.ShardID) cluster.CellID {
-	return c.spec.HomeOf(shard, c.atlas.Homes(c.spec))
+	return c.spec.HomeAmong(shard, c.atlas.Homes(c.spec), c.atlas.Vacant())
 }
 
 // grown reports whether a cell has been added.

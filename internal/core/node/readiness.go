@@ -51,6 +51,10 @@ func (r *readiness) whomToAsk(now time.Duration, planner cluster.NodeID, atlas c
 	if len(r.cells) == 0 || now < max(r.nextAsk, r.began+statusLag+r.roster.SuspicionTimeout()) {
 		return to, false
 	}
+	if atlas[r.cells[0]].Vacant {
+		r.pass(now)
+		return to, false
+	}
 	cell, turn := r.cells[0], r.unanswered
 	r.nextAsk, r.unanswered = now+min(max((now-r.began)/16, leastAskGap), mostAskGap), turn+1
 	if turn > 0 {
@@ -78,7 +82,12 @@ func (r *readiness) hear(status *wire.CellStatus, now time.Duration) {
 		}
 		return
 	}
-	if r.cells = r.cells[1:]; len(r.cells) > 0 {
+	r.pass(now)
+}
+
+// pass goes on to the next cell.
+func (r *readiness) pass(now time.Duration) {
+	if r.cells, r.unanswered = r.cells[1:], 0; len(r.cells) > 0 {
 		r.nextAsk, r.why = now+leastAskGap/2, fmt.Errorf("the node has yet to ask cell %d whether a machine can be spared", r.cells[0])
 		return
 	}

@@ -61,6 +61,7 @@ func (n *Node) status(p *planner.Planner) *wire.CellStatus {
 	}
 	status.Growth, _ = n.cells.atlas.Growth()
 	status.Clients = n.planning.usage.Clients(n.now.Mono)
+	status.Vacant = slices.DeleteFunc(n.cells.atlas.Vacant(), func(cell cluster.CellID) bool { return cell == status.Cell })
 	h := &status.Hotspots
 	h.TooHot = hotspots.Greatest(h.TooHot, hotspots.Listed)
 	h.Shards = hotspots.Busiest(p.ShardLoads())

@@ -126,7 +126,7 @@ func (u *usher) addCell(m *cluster.Machine) {
 	atlas := u.cells.atlas
 	m.Cell = cluster.CellID(len(atlas))
 	row := cluster.CellSummary{
-		Cell: m.Cell, Stamp: max(u.time, 1), Contacts: []cluster.Contact{m.Contact()}, Pools: map[cluster.PoolID]int{m.Pool: 1},
+		Cell: m.Cell, Vacant: true, Stamp: max(u.time, 1), Contacts: []cluster.Contact{m.Contact()}, Pools: map[cluster.PoolID]int{m.Pool: 1},
 		Readable: atlas.RequiredFormat(), Required: atlas.RequiredFormat(), NoStandbys: !atlas.Standbys(u.Self().Cell),
 	}
 	u.cells.merge([]cluster.CellSummary{row})

@@ -13,8 +13,9 @@ import (
 type catalog struct {
 	spec cluster.Spec
 	cell cluster.CellID
-	// homes counts the cells that shards belong in.
-	homes int
+	// homes counts the cells that shards belong in, unless they are vacant.
+	homes  int
+	vacant []cluster.CellID
 	// shards are in no order. Each knows its index.
 	shards []*shard
 	byID   map[cluster.ShardID]*shard
@@ -41,7 +42,9 @@ func (c *catalog) shard(id cluster.ShardID) *shard { return c.byID[id] }
 // grown reports whether shards may be outside the cells that they were founded in.
 func (c *catalog) grown() bool { return c.homes > int(c.spec.Cells) }
 
-func (c *catalog) homeOf(id cluster.ShardID) cluster.CellID { return c.spec.HomeOf(id, c.homes) }
+func (c *catalog) homeOf(id cluster.ShardID) cluster.CellID {
+	return c.spec.HomeAmong(id, c.homes, c.vacant)
+}
 
 func (c *catalog) add(id cluster.ShardID) *shard {
 	s := &shard{id: id, index: uint(len(c.shards))}
@@ -88,12 +91,12 @@ func adopt(p *Planner, r *wire.ShardReport) *shard {
 	return p.add(r.Shard)
 }
 
-// setHomes takes the number of cells that shards belong in, which only rises.
-func setHomes(p *Planner, homes int) {
-	if homes <= p.homes {
+// setHomes takes the number of cells that shards belong in, which only rises, and those that are vacant.
+func setHomes(p *Planner, homes int, vacant []cluster.CellID) {
+	if homes <= p.homes && slices.Equal(vacant, p.vacant) {
 		return
 	}
-	p.homes = homes
+	p.homes, p.vacant = max(homes, p.homes), vacant
 	maps.DeleteFunc(p.lodgers, func(id cluster.ShardID, _ lodger) bool { return p.homeOf(id) != p.cell })
 	for _, s := range slices.Clone(p.shards) {
 		if p.locate(s, s.config.Depth); !s.known() && s.home != p.cell {
@@ -102,6 +105,11 @@ func setHomes(p *Planner, homes int) {
 	}
 	for id := range cluster.ShardID(p.spec.Shards) {
 		expect(p, id)
+	}
+	for _, s := range p.shards {
+		for child := range p.spec.Children(s.id, 0, s.config.Depth) {
+			expect(p, child)
+		}
 	}
 }
 

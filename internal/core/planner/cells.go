@@ -141,5 +141,6 @@ func (p *Planner) Summary() cluster.CellSummary {
 		}
 	}
 	summary.Contacts = slices.Concat(ranks[:]...)
+	summary.Vacant = (int(p.cell) >= p.homes && !summary.Open) || (p.grown() && len(p.shards) == 0 && !p.handover.fit)
 	return summary
 }

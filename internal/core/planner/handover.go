@@ -54,7 +54,7 @@ func (h *handover) review() {
 		}
 	}
 	h.pools, h.fit = len(pools), len(pools) >= cluster.ReplicationFactor
-	h.homeSince = p.since(h.homeSince, int(p.cell) < p.homes)
+	h.homeSince = p.since(h.homeSince, int(p.cell) < p.homes && !slices.Contains(p.vacant, p.cell))
 }
 
 // opens reports whether this is an added cell that has enough machines for shards, or has been given one by a recovery.

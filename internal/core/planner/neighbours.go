@@ -115,7 +115,7 @@ func (n *neighbours) takes(cell cluster.CellID) bool {
 func (n *neighbours) awaited() bool {
 	p := n.p
 	for cell := range cluster.CellID(p.homes) {
-		if p.grown() && p.known < len(p.shards) && cell != p.cell && n.cells[cell].homes < p.homes {
+		if p.grown() && p.known < len(p.shards) && cell != p.cell && n.cells[cell].homes < p.homes && !slices.Contains(p.vacant, cell) {
 			return true
 		}
 	}
@@ -128,7 +128,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	if t.Cell == p.cell || int(t.Cell) >= t.Homes || t.Homes > cluster.MaxCells {
 		return
 	}
-	setHomes(p, t.Homes)
+	setHomes(p, t.Homes, slices.DeleteFunc(slices.Clone(p.vacant), func(cell cluster.CellID) bool { return cell == t.Cell && t.Fit }))
 	from, ruling := &n.cells[t.Cell], &wire.Ruling{}
 	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit && t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
 	for _, held := range t.Held {

@@ -106,6 +106,9 @@ func TestShardsLeaveAnAddedCellThatIsReclaimed(t *testing.T) {
 		if s.pass(35 * time.Second); slices.ContainsFunc(s.shards(), s.pastPromise) {
 			fail(lostNeedlessly, "")
 		}
+		if status, _ := s.askStatus(0); len(status.Vacant) != 1 || status.Shards.Healthy != 8 {
+			t.Errorf("the old cell calls %v vacant, and has %+v", status.Vacant, status.Shards)
+		}
 	})
 }
 

@@ -26,10 +26,10 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 			"run `%s`, first with --dry-run.", s.Stuck, s.Shards.Total, wire.RecoverCommand))
 	}
 	for _, cell := range s.Cells {
-		if cell.Planner == 0 && slices.Contains(heard, cell.Cell) {
+		if cell.Silent() && slices.Contains(heard, cell.Cell) {
 			advice = append(advice, fmt.Sprintf("Machines of cell %d answer, but not its planner, so its %d shards count as unavailable though they may serve. "+
 				"Ask again: a planner that is dead is replaced within seconds.", cell.Cell, cell.Shards.Total))
-		} else if cell.Planner == 0 {
+		} else if cell.Silent() {
 			advice = append(advice, fmt.Sprintf("Cell %d does not answer, so its %d shards count as unavailable. If its machines run, check the way to them. If all its machines are lost, start new ones "+
 				"and run `%s`, which recreates those shards empty.", cell.Cell, cell.Shards.Total, wire.RecoverCommand))
 		}

@@ -76,7 +76,7 @@ func (c *Client) Drain(ctx context.Context, machines []string, progress func(Dra
 }
 
 func (s *Status) anyCellSilent() bool {
-	return slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Planner == 0 })
+	return slices.ContainsFunc(s.Cells, CellStatus.Silent)
 }
 
 // CancelDrain lets some machines hold replicas again.
@@ -174,6 +174,10 @@ func (s *Status) answering(word string) (*cluster.Machine, error) {
 func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineStatus) bool {
 	if !m.Draining || m.Replicas > 0 || int(m.Cell) >= len(status.Cells) {
 		return false
+	}
+	stays := func(other wire.MachineStatus) bool { return other.Cell == m.Cell && !other.Silent && !other.Leaving() }
+	if cell := status.Cells[m.Cell]; cell.Shards.Total == 0 && len(status.Cells) > int(status.Spec.Cells) && !cell.Vacant && !slices.ContainsFunc(status.Machines, stays) {
+		return false // its cell has yet to tell the others that it is empty
 	}
 	if shards := status.Cells[m.Cell].Shards; shards.Unavailable+shards.Parked == 0 {
 		return true

@@ -70,7 +70,7 @@ func shardsIn(spec cluster.Spec, atlas cluster.Atlas, cell int) int {
 }
 
 func (s *Status) adviseOnGrowth(atlas cluster.Atlas) (advice []string) {
-	if last := len(s.Cells) - 1; last < len(atlas) && last >= atlas.Homes(s.Spec) {
+	if last := len(s.Cells) - 1; last < len(atlas) && last >= atlas.Homes(s.Spec) && s.Cells[last].Planner != 0 {
 		advice = append(advice, fmt.Sprintf("Cell %d is new. It takes shards once it has %d spot machines, in five pools.", last, planner.Opening(s.Growth.CellMachines)))
 	}
 	if slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool { return row.Apart }) {

@@ -103,7 +103,7 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 	replica := meanReplica(s.Machines)
 	poolBytes := replica * float64(s.Shards.Total*copies) / float64(max(live-1, copies))
 	poolOps := ops / float64(max(live-1, cluster.ReplicationFactor))
-	least := max(int(s.Spec.Cells), len(s.Cells))
+	least := max(int(s.Spec.Cells), len(slices.DeleteFunc(slices.Clone(s.Cells), func(c CellStatus) bool { return c.Vacant })))
 	if live <= cluster.ReplicationFactor {
 		least *= 2 // a replica can only move within its pool
 	}

@@ -121,6 +121,9 @@ func (c *Client) tellPlanners(ctx context.Context, status *Status, order wire.Co
 		return errors.New("some cell, or most of one, does not answer: see `spotkv status`")
 	}
 	for told, cell := range status.Cells {
+		if cell.Planner == 0 { // it is vacant
+			continue
+		}
 		at := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == cell.Planner })
 		if at < 0 {
 			return fmt.Errorf("the planner of cell %d is not among its machines: try again", cell.Cell)

@@ -53,6 +53,16 @@ type CellStatus struct {
 	StandbyOutlook
 	// PlannerText is Planner for readers of JSON that round large numbers.
 	PlannerText string `json:"planner_str"`
+	// Vacant means that it has no shard, and too few machines to take any.
+	Vacant bool `json:"vacant,omitempty"`
+}
+
+// Silent reports whether a cell that matters did not answer.
+func (c CellStatus) Silent() bool { return c.Planner == 0 && !c.Vacant }
+
+// vacant goes by the word of other cells, which outlasts this one's machines.
+func vacant(answers []*wire.CellStatus, cell int) bool {
+	return slices.ContainsFunc(answers, func(a *wire.CellStatus) bool { return a != nil && slices.Contains(a.Vacant, cluster.CellID(cell)) })
 }
 
 // Status asks the planner of every cell.
@@ -66,7 +76,6 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 	defer v.close()
 	answers, answered := make([]*wire.CellStatus, len(v.cells)), make([]time.Time, len(v.cells))
 	atlas := v.seeds[0].Atlas
-	homes := max(atlas.Homes(v.spec), int(v.spec.Cells))
 	heard := map[cluster.CellID]bool{}
 	round, began, relayed := 0, time.Now(), make([]bool, len(v.cells))
 	err = v.converse(ctx, c.timeout, quickResend, func() {
@@ -94,15 +103,17 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 				answers[reply.Cell], answered[reply.Cell] = reply, time.Now()
 			}
 		}
-		return !slices.Contains(answers, nil) || (!slices.Contains(answers[:homes], nil) && time.Since(began) > slowResend)
+		for cell, answer := range answers {
+			if answer == nil && (!vacant(answers, cell) || time.Since(began) < slowResend) {
+				return false
+			}
+		}
+		return true
 	})
 	if err != nil && !errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
 	c.rememberPlanners(answers)
-	if len(answers) > homes && answers[homes] == nil { // it never had a shard
-		answers = answers[:homes]
-	}
 	status := merge(v.spec, atlas, answers, slices.Collect(maps.Keys(heard))...)
 	status.Advice = slices.Concat(adviseOnSeeds(v.seeds), status.adviseOnPlanners(relayed), status.Advice, status.adviseOnUpgrade(atlas.RequiredFormat()), status.adviseOnGrowth(atlas))
 	return status, nil
@@ -117,10 +128,13 @@ func merge(spec cluster.Spec, atlas cluster.Atlas, cells []*wire.CellStatus, hea
 			outlook, status.Growth = outlookOf(cell), cell.Growth
 		} else {
 			n := shardsIn(spec, atlas, i)
+			if vacant(cells, i) {
+				n = 0
+			}
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
-		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String()})
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String(), vacant(cells, i)})
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
@@ -133,7 +147,7 @@ func merge(spec cluster.Spec, atlas cluster.Atlas, cells []*wire.CellStatus, hea
 		for copies, n := range cell.Shards.BySafeCopies {
 			sum.BySafeCopies[copies] += n
 		}
-		if cell.Planner == 0 {
+		if status.Cells[i].Silent() {
 			status.Directory = "degraded"
 		}
 		status.Copies += cell.Copies

@@ -44,7 +44,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_copies_in_flight", "Moves of replicas that are ordered and not finished.")(float64(s.Copies))
 	silent := 0
 	for _, cell := range s.Cells {
-		if cell.Planner == 0 {
+		if cell.Silent() {
 			silent++
 		}
 	}

@@ -32,7 +32,7 @@ function countdown(deadline, now) {
 }
 
 function verdict({ shards, cells }) {
-  const silent = cells.filter((cell) => Number(cell.planner) === 0).length;
+  const silent = cells.filter((cell) => Number(cell.planner) === 0 && !cell.vacant).length;
   if (silent) return ["bad", `No answer from ${plural(silent, "cell")}`];
   if (shards.unavailable) return ["bad", `${plural(shards.unavailable, "shard")} unavailable`];
   if (shards.parked) return ["bad", `${plural(shards.parked, "shard")} refusing writes`];
