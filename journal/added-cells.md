@@ -44,8 +44,11 @@ Every fifth seed that is no siege adds a cell, and strikes at some point between
 
 Reading found one more: two histories of a recovered shard, in different cells, were each seen by one planner only.
 
+A model-made test on real processes drained a new cell and stopped it, as scaling in does. The status, readiness and upgrades then waited for it for good.
+Now a cell with no shard and too few pools calls itself *vacant*, and `drain` waits until another cell has heard that. Nothing waits for a vacant cell, and its hashes belong where they did before.
+
 ## Limits
 
 - Cells that were founded together and whose running times have parted get no further cell. The status says so.
-- A cell is never removed. With under five pools it gives away the shards that it cannot repair, but with no machine the status calls it silent.
+- A cell keeps its row when it has been emptied, and `recover` still wants its drained machines named, or `--all-silent`.
 - A cell that has five pools does not ask others for room.

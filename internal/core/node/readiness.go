@@ -87,7 +87,8 @@ func (r *readiness) hear(status *wire.CellStatus, now time.Duration) {
 
 // pass goes on to the next cell.
 func (r *readiness) pass(now time.Duration) {
-	if r.cells, r.unanswered = r.cells[1:], 0; len(r.cells) > 0 {
+	r.unanswered = 0
+	if r.cells = r.cells[1:]; len(r.cells) > 0 {
 		r.nextAsk, r.why = now+leastAskGap/2, fmt.Errorf("the node has yet to ask cell %d whether a machine can be spared", r.cells[0])
 		return
 	}

@@ -53,7 +53,7 @@ func (u *usher) welcome(m *cluster.Machine, stamps []cluster.Millis) {
 // Those that may fill a gap must all be counted by one node, whichever seeds they ask.
 func (u *usher) refer(m *cluster.Machine) bool {
 	c := u.cells
-	if len(c.atlas) == 1 || (!planner.Needs(c.atlas, m.Pool) && !planner.MayReplace(c.atlas, c.silent, m.Pool)) {
+	if rows := inUse(c.atlas); len(rows) <= 1 || (!planner.Needs(rows, m.Pool) && !planner.MayReplace(rows, c.silent, m.Pool)) {
 		return false
 	}
 	first := slices.IndexFunc(c.atlas, func(row cluster.CellSummary) bool {
@@ -67,6 +67,10 @@ func (u *usher) refer(m *cluster.Machine) bool {
 	return true
 }
 
+func inUse(atlas cluster.Atlas) cluster.Atlas {
+	return slices.DeleteFunc(slices.Clone(atlas), func(row cluster.CellSummary) bool { return row.Vacant })
+}
+
 // assignCell sets a new machine's cell, or reports that it must wait.
 func (u *usher) assignCell(m *cluster.Machine) bool {
 	c := u.cells
@@ -76,7 +80,7 @@ func (u *usher) assignCell(m *cluster.Machine) bool {
 		return true
 	}
 	atlas := u.expected(m)
-	if planner.MayReplace(atlas[:atlas.Homes(u.spec)], c.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin {
+	if planner.MayReplace(inUse(atlas), c.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin {
 		return false // until the atlas shows whether some cell needs it
 	}
 	switch {

@@ -49,9 +49,9 @@ func ChooseGrownCell(atlas cluster.Atlas, silent []cluster.CellID, m *cluster.Ma
 		row := &atlas[i]
 		share, lacks := float64(row.Shards)/float64(max(shards, 1)), row.Pools[m.Pool] == 0
 		need := max(share*float64(own)-float64(row.Pools[m.Pool]), 0) + max(share*float64(all)-float64(machinesIn(row)), 0)/float64(max(len(row.Pools), 1))
-		rank := []float64{truth(!lacks || !row.ShortOfPools() || row.Shards == 0), truth(!lacks), truth(lacks && row.Shards == 0), 0, rnd.ExpFloat64() / (need + levelShare)}
+		rank := []float64{truth(!lacks || !row.ShortOfPools() || row.Shards == 0), truth(!lacks || row.Vacant), 0, truth(row.Vacant), rnd.ExpFloat64() / (need + levelShare)}
 		if growth.CellMachines > 0 && hasEnough(row, m.Pool, growth.CellMachines) {
-			rank[3] = float64(machinesIn(row))
+			rank[2] = float64(machinesIn(row))
 		}
 		if slices.Compare(rank, bestRank) < 0 {
 			best, bestRank = i, rank

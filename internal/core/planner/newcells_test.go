@@ -24,7 +24,7 @@ func newArrivals() *arrivals {
 func (a *arrivals) place(pool int) *cluster.CellSummary {
 	m := &cluster.Machine{ID: cluster.NodeID(a.rnd.Uint64()), Pool: poolName(pool)}
 	if Outgrown(cluster.Spec{Cells: 1}, a.atlas, m.Pool) {
-		a.atlas = append(a.atlas, cluster.CellSummary{Pools: map[cluster.PoolID]int{}})
+		a.atlas = append(a.atlas, cluster.CellSummary{Pools: map[cluster.PoolID]int{}, Vacant: true})
 	}
 	row := &a.atlas[ChooseGrownCell(a.atlas, nil, m)]
 	row.Pools[m.Pool]++
@@ -34,7 +34,7 @@ func (a *arrivals) place(pool int) *cluster.CellSummary {
 func (a *arrivals) grow(pool int) {
 	row := a.place(pool)
 	if row.Open = !row.ShortOfPools() && machinesIn(row) >= Opening(144); row.Open {
-		row.Shards = 100 * machinesIn(row)
+		row.Shards, row.Vacant = 100*machinesIn(row), false
 	}
 }
 
@@ -83,4 +83,13 @@ func TestNoCellIsAddedWhileRunningTimesDiffer(t *testing.T) {
 		a.grow(i % 6)
 	}
 	atMost(t, "cells", len(a.atlas), 1)
+}
+
+func TestAnEmptiedCellGetsNoMachineWhileAnotherHasRoom(t *testing.T) {
+	a := newArrivals()
+	a.atlas = append(a.atlas, cluster.CellSummary{Pools: map[cluster.PoolID]int{}, Open: true, Vacant: true})
+	for i := range 60 {
+		a.place(i % 6)
+	}
+	atMost(t, "machines in the emptied cell", machinesIn(&a.atlas[1]), 0)
 }

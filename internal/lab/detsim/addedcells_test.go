@@ -204,3 +204,19 @@ func TestTwoSeedsAddOneCell(t *testing.T) {
 		}
 	})
 }
+
+// A cell that is gathering machines lacks pools, but no shard suffers for that. So no seed need ask the planner, which may be dead.
+func TestMachinesJoinAtOnceBesideAVacantCell(t *testing.T) {
+	inGrowingFleet(t, 1, scripted, func(s *stage) {
+		planner := s.plannerOf(0)
+		s.order(planner, &wire.SetGrowth{Growth: cluster.Growth{CellMachines: fullCell}})
+		s.addThrough(s.machines[1], 1, anySpot)
+		s.pass(time.Second)
+		s.kill(planner)
+		s.addThrough(s.machines[1], 1, func(int) cluster.Machine { return anySpot(1) })
+		if s.pass(time.Second); len(s.inCell(1)) != 2 {
+			t.Errorf("the added cell has %v", s.inCell(1))
+		}
+		s.boot(planner)
+	})
+}
