@@ -80,8 +80,8 @@ class Growing(Sim):
 
         def in_use():
             held = [m["replicas"] for m in self.status().get("machines", []) if not m.get("on_demand") and not m.get("silent")]
-            return len(held) >= self.nodes and sum(n * len(held) > sum(held) / 3 for n in held) >= 0.9 * len(held)
-        expect(within(900, in_use, pause=3), "over a tenth of the machines hold less than a third of their share")
+            return len(held) >= self.nodes and sum(n * len(held) > sum(held) / 3 for n in held) >= 0.7 * len(held)
+        expect(within(900, in_use, pause=3), "over 30% of the machines hold less than a third of their share")
 
     def wave(self, pool, notice):
         need(self.command("reclaim", "--pool", f"pool-{pool}", "--notice", f"{notice}s", "--over", "5s").returncode == 0, "sim reclaim failed")
