@@ -42,7 +42,7 @@ The median box was 36% idle. No process crashed, and nothing pointed to the atla
 1. **A starved planner kept its place.** Its box had 67% stolen, and its steps took up to 7.7 s. Its successor began 21 times in 100 s, and gave way each time.
    We take that for the cause of the unhealthy shards, and of a status that showed thousands as unavailable all through the run.
    *Mended since:* a planner that stands still twice steps back, as after a restart (`node/standstills.go`). That has run only in the simulation.
-2. **Nearly all errors came in four bursts of 3 to 6 s,** one before the notice. They were mostly writes whose leader did not answer, or could not commit. One burst began as a box stood still. The cause was not found.
+2. **Nearly all errors came in four bursts of 3 to 6 s,** one before the notice. They were mostly writes whose leader did not answer, or could not commit. One burst began as a box stood still. The cause was not found, and writes that were lost as datagrams are not ruled out.
    [On one box](full-fleet-late-packets.yaml) among starved machines, a paused leader cost 0.8 s. But two machines whose packets were 900 ms late stalled shards for 2.3 s, and with `--tick always` for 3.2 s, with four such errors.
    Such a machine stretches its own timeout, and in a busy cell must stand out for 5 s to be slow. It also needs room among the eighth that may be, and in the fleet starved machines had taken all that.
    Try letting a machine that is far behind skip both, or having its followers replace it without its word.

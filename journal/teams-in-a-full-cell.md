@@ -73,6 +73,9 @@ Hosts differ more between runs than most changes gain, so each is judged by the 
 | Not kept: [a higher bar for being starved](teams-in-a-full-cell-starved.patch) among machines that tick | 15 slow machines with it and 13 without, on worse hosts. Cheaper polls had already removed its reason |
 | Not kept: every node always ticks, at 6 ms or more | 4.45 packets and 1,369 bytes at 37,500, with a median of 25 ms for 14, on worse hosts |
 
+Writes as datagrams had been [rejected before](socket-to-step.md), and the reason stands as their cost: a lost one waits 0.6 to 1.1 s for the router. In a model-made test with a fifth of all datagrams dropped,
+55 calls of 4,387 took over 0.3 s, against 7 of 4,995 before, with no error. So only nodes that tick get them, and each loss sends that pair back to TCP for a while.
+
 Rows with one letter shared their boxes. Each build has the changes of those above it, and all but `ca944dab` also counted frames.
 
 | Boxes | Build | Rate | Stolen, % | Packets | Bytes between zones | CPU, µs | Writes' p99 after the loss, ms | Errors | Refused, % |
