@@ -130,6 +130,14 @@ type Rebuild struct {
 	Depth cluster.Depth `cbor:",omitempty"`
 	// KnowsSplits is not set by release 0.7, which could rebuild a shard over its children.
 	KnowsSplits bool `cbor:",omitempty"`
+	// CutUp rebuilds nothing yet. It has the node split a replica that no log will, and give it up.
+	CutUp *Forebear `cbor:",omitempty"`
+}
+
+// Forebear is a shard from which another has come, and the greatest depth that it is known to have reached.
+type Forebear struct {
+	Shard cluster.ShardID
+	Depth cluster.Depth
 }
 
 // Done answers a command. Error is empty on success.

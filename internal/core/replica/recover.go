@@ -55,6 +55,42 @@ func setApart(children ...*Replica) {
 	}
 }
 
+// cutDown stops a replica, takes its whole log as committed, and splits it until it has some depth.
+func cutDown(r *Replica, depth cluster.Depth) {
+	r.host.checkpoints.finishDraft() // while its rows still match its state
+	r.close()
+	setApart(applyStopped(r, r.log.after(r.Applied()))...)
+	for r.state.Config.Depth < depth {
+		division := r.serving.DivideNow()
+		r.state.Config.Depth++
+		setApart(halve(r, r.log.end(), division))
+	}
+}
+
+// cutUp makes salvaged copies of a replica's children. Its shard has a later copy elsewhere, and what
+// is left matches no place in that one's log. So it counts as hollow, and is never handed on.
+func cutUp(h *Host, forebear *wire.Forebear) error {
+	old := h.replicas[forebear.Shard]
+	switch {
+	case old != nil && old.phase != running:
+		return ErrRebuilding
+	case old == nil || old.state.Config.Depth >= forebear.Depth:
+		return nil
+	case old.leader != nil || !h.Spec.Valid(old.shard, forebear.Depth):
+		return errChanged
+	}
+	cutDown(old, forebear.Depth)
+	old.state.Hard, old.state.Hollow = disk.HardState{Term: old.state.AppliedTerm, Commit: old.state.Applied}, true
+	rest := h.newReplica(old.shard, old.state)
+	rest.serving.Inherit(old.serving)
+	rest.changed = true
+	h.put(rest)
+	setApart(rest)
+	return ErrRebuilding
+}
+
+var errChanged = errors.New("the replica has changed since it was inspected")
+
 // ErrRebuilding means that a rebuild has begun and is not durable yet.
 var ErrRebuilding = errors.New("the shard is being rebuilt")
 
@@ -71,11 +107,13 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		return ErrRebuilding
 	case h.rebuilt[shard] == id:
 		return nil
+	case order.CutUp != nil:
+		return cutUp(h, order.CutUp)
 	case old == nil && overlapping(h, shard, depth) != nil:
 		return errors.New("this node has the shard's rows in a replica from before its split: recover that shard first")
 	case (old == nil) != (order.Replica.Replica == 0),
 		old != nil && (old.ID() != order.Replica.Replica || old.Facts().LastIndex != order.Replica.LastIndex || old.Facts().LastTerm != order.Replica.LastTerm):
-		return errors.New("the replica has changed since it was inspected")
+		return errChanged
 	}
 	self := cluster.Member{ID: id, Node: h.self().ID, Pool: h.self().Pool, Role: cluster.Voter}
 	s := firstState(id, cluster.Config{Version: order.Version + cluster.RecoveryLeap, Members: []cluster.Member{self}, NextID: id + 1, Depth: depth})
@@ -83,14 +121,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		s.Config.Skipped = append(slices.Clone(order.Replica.Config.Skipped), cluster.IDRange{From: order.Unseen, To: id})
 	}
 	if old != nil {
-		h.checkpoints.finishDraft() // while its rows still match its state
-		old.close()
-		setApart(applyStopped(old, old.log.after(old.Applied()))...)
-		for old.state.Config.Depth < depth {
-			division := old.serving.DivideNow()
-			old.state.Config.Depth++
-			setApart(halve(old, old.log.end(), division))
-		}
+		cutDown(old, depth)
 		s.Config.Depth = old.state.Config.Depth
 		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
 	}

@@ -145,7 +145,11 @@ func (w *world) recoverCells() {
 func (w *world) rebuildAll(cell cluster.CellID) {
 	for repairs, until := w.planRecovery(cell), w.now+healTime; len(repairs) > 0; {
 		unborn := map[cluster.ShardID]bool{}
-		for _, repair := range repairs {
+		now, later := admin.Scope{Spec: w.spec}.Round(repairs)
+		for _, repair := range now {
+			if repair.Rebuild.CutUp != nil {
+				w.order(w.homes[repair.Node], &repair.Rebuild)
+			}
 			if repair.Unborn {
 				unborn[repair.Shard()] = true
 			} else {
@@ -158,7 +162,7 @@ func (w *world) rebuildAll(cell cluster.CellID) {
 			fail("a recovery waits for ever for a split", "%v", unborn)
 		}
 		w.pass(200 * time.Millisecond)
-		repairs = slices.DeleteFunc(w.planRecovery(cell), func(r admin.Repair) bool { return !unborn[r.Shard()] })
+		repairs = append(later, slices.DeleteFunc(w.planRecovery(cell), func(r admin.Repair) bool { return !unborn[r.Shard()] })...)
 	}
 }
 

@@ -61,26 +61,70 @@ func unrepaired(forebears []held, repairs []Repair) []held {
 	})
 }
 
-// bearer returns a forebear that is going to split, or nil. It does when its shard is rebuilt from it, or has a leader to follow.
-func bearer(forebears []held, repairs []Repair) *held {
-	for i, h := range forebears {
-		at := slices.IndexFunc(repairs, func(r Repair) bool { return r.Shard() == h.Shard })
-		if !h.Unreadable && (at < 0 || repairs[at].Node == h.node) {
-			return &forebears[i]
+// willSplit reports whether a forebear does so unasked: when its shard is rebuilt from it, or it has a leader to follow.
+func willSplit(h held, fellows []held, repairs []Repair) bool {
+	if at := slices.IndexFunc(repairs, func(r Repair) bool { return r.Shard() == h.Shard }); at >= 0 {
+		return repairs[at].Node == h.node
+	}
+	return h.Replica != cluster.Salvaged &&
+		!slices.ContainsFunc(fellows, func(f held) bool { return f.Config.Version > h.Config.Version && f.Config.Member(h.Replica) == nil })
+}
+
+// bearer returns the readable forebear with the latest log, or nil.
+func bearer(forebears []held) *held {
+	readable := slices.DeleteFunc(slices.Clone(forebears), func(h held) bool { return h.Unreadable })
+	if len(readable) == 0 {
+		return nil
+	}
+	best := slices.MaxFunc(readable, compareLogs)
+	return &best
+}
+
+// takeOver has a shard without a copy made out of what its node holds of its hashes, since a node has one replica of each hash.
+func (r *Repair) takeOver(owners cluster.Map, byShard map[cluster.ShardID][]held, forebears []held, repairs []Repair) {
+	replicas := byShard[r.Shard()]
+	if at := slices.IndexFunc(replicas, func(h held) bool { return h.node == r.Node && h.Hollow }); at >= 0 {
+		r.Rebuild.Replica = replicas[at].ReplicaFacts
+	}
+	if at := slices.IndexFunc(forebears, func(h held) bool { return h.node == r.Node && (h.Hollow || !h.Unreadable) }); at >= 0 {
+		h := forebears[at]
+		if r.Unborn = true; !willSplit(h, byShard[h.Shard], repairs) {
+			r.Rebuild.CutUp = &wire.Forebear{Shard: h.Shard, Depth: owners.Range(h.Shard).Depth}
 		}
 	}
-	return nil
 }
 
 func isUnborn(r Repair) bool { return r.Unborn }
+
+// Round parts the repairs to make now from those that must wait. Once a shard is rebuilt, its
+// old copies on other nodes are replaced, so what is Unborn must have been cut out of them by then.
+func (s Scope) Round(repairs []Repair) (now, later []Repair) {
+	needed := map[cluster.ShardID][]cluster.NodeID{}
+	for _, r := range repairs {
+		for shard := r.Shard(); r.Unborn && s.Spec.BornAt(shard) > 0; {
+			shard = s.Spec.Parent(shard)
+			needed[shard] = append(needed[shard], r.Node)
+		}
+	}
+	for _, r := range repairs {
+		if !r.Unborn && slices.ContainsFunc(needed[r.Shard()], func(node cluster.NodeID) bool { return node != r.Node }) {
+			later = append(later, r)
+		} else {
+			now = append(now, r)
+		}
+	}
+	return now, later
+}
 
 // rebuildAll makes a cell's repairs. Those of the Unborn are planned again once the others are made, which gives them copies.
 func (c *Client) rebuildAll(ctx context.Context, cell *cellRecovery) error {
 	var began time.Time
 	for {
-		unborn := map[cluster.ShardID]bool{}
+		var later []Repair
+		cell.repairs, later = cell.shards.Round(cell.repairs)
+		planned := map[cluster.ShardID]Repair{}
 		for _, r := range cell.repairs {
-			unborn[r.Shard()] = r.Unborn
+			planned[r.Shard()] = r
 		}
 		if err := c.rebuild(ctx, cell); err != nil || !slices.ContainsFunc(cell.repairs, isUnborn) {
 			return err
@@ -93,10 +137,11 @@ func (c *Client) rebuildAll(ctx context.Context, cell *cellRecovery) error {
 		if err := c.inspect(ctx, cell); err != nil {
 			return err
 		}
-		cell.repairs = slices.DeleteFunc(cell.repairs, func(r Repair) bool { return !unborn[r.Shard()] })
-		if at := slices.IndexFunc(cell.repairs, func(r Repair) bool { return r.Loss == AllLost }); at >= 0 {
+		cell.repairs = slices.DeleteFunc(cell.repairs, func(r Repair) bool { return !planned[r.Shard()].Unborn })
+		if at := slices.IndexFunc(cell.repairs, func(r Repair) bool { return r.Loss > planned[r.Shard()].Loss }); at >= 0 {
 			return fmt.Errorf("%s has not got the copy that was planned, so run this again", ShardLabel(cell.repairs[at].Shard()))
 		}
+		cell.repairs = append(later, cell.repairs...)
 	}
 }
 

@@ -45,6 +45,9 @@ func TestARecoveryGivesEachHashOneOwner(t *testing.T) {
 		"a shard splits between two answers": {
 			[]wire.Inspection{has(wire.ReplicaFacts{Config: config(0), HasLeader: true}), old(), has(wire.ReplicaFacts{Shard: 8, LastIndex: 6, Config: config(1)})}, "[]",
 		},
+		"the parent is rebuilt from another copy": {
+			[]wire.Inspection{old(), has(wire.ReplicaFacts{LastIndex: 9, Config: config(2)})}, "[0/2 on 2 8/1 cut from 0/2 16/2 cut from 0/2]",
+		},
 		"a majority has no rows": {[]wire.Inspection{hollow(), hollow(), hollow()}, "[0/1 empty 8/1 empty]"},
 	} {
 		var survivors []Survivor
@@ -57,7 +60,9 @@ func TestARecoveryGivesEachHashOneOwner(t *testing.T) {
 		var plan []string
 		for _, r := range Plan(roots(0), survivors) {
 			how := fmt.Sprint("on ", uint64(r.Node))
-			if r.Unborn {
+			if from := r.Rebuild.CutUp; from != nil {
+				how = fmt.Sprintf("cut from %d/%d", from.Shard, from.Depth)
+			} else if r.Unborn {
 				how = "unborn"
 			} else if r.Loss == AllLost && r.Discards == nil {
 				how = "empty"
@@ -67,5 +72,15 @@ func TestARecoveryGivesEachHashOneOwner(t *testing.T) {
 		if got := fmt.Sprint(plan); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
+	}
+}
+
+func TestAShardIsRebuiltOnlyOnceItsOldCopiesAreNotNeeded(t *testing.T) {
+	repair := func(shard cluster.ShardID, node cluster.NodeID, unborn bool) Repair {
+		return Repair{Node: node, Rebuild: wire.Rebuild{Replica: wire.ReplicaFacts{Shard: shard}}, Unborn: unborn}
+	}
+	now, later := roots(0, 1).Round([]Repair{repair(0, 1, false), repair(1, 2, false), repair(8, 2, false), repair(24, 1, true)})
+	if len(now) != 3 || len(later) != 1 || later[0].Shard() != 8 {
+		t.Errorf("now %+v, and later %+v", now, later)
 	}
 }

@@ -58,6 +58,7 @@ type Repair struct {
 	// Holders are the machines that do not survive, and by any copy's word are members.
 	Holders []cluster.NodeID
 	// Unborn means that its only rows are in Node's replica of a forebear, which has yet to split. Make the other repairs, and plan again.
+	// Its Rebuild is sent only if that has CutUp.
 	Unborn bool
 }
 
@@ -103,6 +104,7 @@ func Plan(scope Scope, survivors []Survivor) []Repair {
 		known := max(owners.Range(shard).Depth, scope.Spec.BornAt(shard))
 		repair.Rebuild.Depth = max(repair.Rebuild.Depth, known)
 		shards = slices.AppendSeq(shards, scope.Spec.Children(shard, known, repair.Rebuild.Depth))
+		owners = owners.With(shard, repair.Rebuild.Depth)
 		// One with unreadable rows can vote, but a shard rebuilt from it could never gain a member.
 		readable := slices.DeleteFunc(slices.Clone(copies), func(h held) bool { return h.Unreadable })
 		_, repair.Holders = judge(copies, alive)
@@ -110,12 +112,13 @@ func Plan(scope Scope, survivors []Survivor) []Repair {
 			for _, h := range slices.DeleteFunc(copies, isHollow) {
 				repair.Discards = append(repair.Discards, h.node)
 			}
-			repair.Node = host(survivors, slices.Concat(replicas, forebears), turn)
-			if h := bearer(forebears, repairs); h != nil {
-				repair.Node, repair.Unborn, repair.Loss = h.node, true, SavedElsewhere
+			repair.Node = host(survivors, replicas, forebears, turn)
+			if h := bearer(forebears); h != nil {
+				repair.Node, repair.Loss = h.node, SavedElsewhere
 				repair.Rebuild.Replica.Config, repair.Rebuild.Replica.AsOf = h.Config, h.AsOf
 				_, repair.Absent = judge([]held{*h}, alive)
 			}
+			repair.takeOver(owners, byShard, forebears, repairs)
 			repairs = append(repairs, repair)
 			continue
 		}
@@ -177,19 +180,22 @@ func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild 
 	return r
 }
 
-// host spreads empty shards over the survivors, away from their leftover replicas.
+// host spreads empty shards over the survivors, away from their leftover replicas, or else in the place of a hollow one.
 // Two recoveries at once must choose the same one, which then refuses the second.
-func host(survivors []Survivor, leftovers []held, turn int) cluster.NodeID {
+func host(survivors []Survivor, replicas, forebears []held, turn int) cluster.NodeID {
 	if sound := slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Ailing }); len(sound) > 0 {
 		survivors = sound
 	}
+	leftovers, otherwise := slices.Concat(replicas, forebears), survivors[turn%len(survivors)].Node
 	for i := range survivors {
 		node := survivors[(turn+i)%len(survivors)].Node
 		if !slices.ContainsFunc(leftovers, func(h held) bool { return h.node == node }) {
 			return node
+		} else if slices.ContainsFunc(replicas, func(h held) bool { return h.node == node && h.Hollow }) {
+			otherwise = node
 		}
 	}
-	return survivors[turn%len(survivors)].Node
+	return otherwise
 }
 
 // tally counts the members of a configuration that survive undamaged, as an

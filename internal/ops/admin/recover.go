@@ -392,7 +392,7 @@ func (c *Client) fence(ctx context.Context, cell *cellRecovery) error {
 }
 
 func (c *Client) rebuild(ctx context.Context, cell *cellRecovery) error {
-	repairs := slices.DeleteFunc(slices.Clone(cell.repairs), isUnborn)
+	repairs := slices.DeleteFunc(slices.Clone(cell.repairs), func(r Repair) bool { return r.Unborn && r.Rebuild.CutUp == nil })
 	if len(repairs) == 0 {
 		return nil
 	}
