@@ -162,7 +162,7 @@ func (w *world) rebuildAll(cell cluster.CellID) {
 			fail("a recovery waits for ever for a split", "%v", unborn)
 		}
 		w.pass(200 * time.Millisecond)
-		repairs = append(later, slices.DeleteFunc(w.planRecovery(cell), func(r admin.Repair) bool { return !unborn[r.Shard()] })...)
+		repairs = slices.Concat(later, slices.DeleteFunc(w.planRecovery(cell), func(r admin.Repair) bool { return !unborn[r.Shard()] }))
 	}
 }
 
