@@ -4,8 +4,9 @@
 
 **Cause.** A member counts as behind after a second. A lazy one's entries and acknowledgements wait for frames, which made that 1.6 s. It answered the muster, and two other voters lagged too.
 
-**Fix.** A muster does not count a member that has been chased for entries and has yet to acknowledge them.
+**Fix.** A muster does not count a member that lacks entries from over half a second to a second ago.
 
-**What else was weighed.** Demanding the whole applied log of every new voter would hold each busy shard's promotion for its lazy acknowledgements.
+**What else was tried.** Leaving out only members that had been chased. A late acknowledgement of an earlier entry puts that off too, as seed 901239 at `f26e20a0` showed.
+Demanding the whole applied log of every new voter would hold each busy shard's promotion for its lazy acknowledgements.
 
 **Test.** The story `standby_promoted_as_it_falls_behind`.

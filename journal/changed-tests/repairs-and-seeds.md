@@ -9,3 +9,5 @@
 | The simulated disk | A damaged log stayed so until a checkpoint | One without replicas begins afresh | That is the contract, and what the store does. A replica that came later was blank after the next start |
 | `TestEarlyStandbyMutant` | Plants the promotion of a standby that is behind | Also takes out the muster's new rule | That rule alone now prevents the stall. The same story must catch it |
 | The plant "salvage orders flood a voter" | Caught by `TestSalvagesDoNotJamTheLastVoter`, which stays | By a new test that counts the orders: 263, or 7,004 with the plant | The old story needed reports to fill the link first, and packed ones do not |
+| The plant "a standby that is behind is swapped in" | On its own | Part of `TestEarlyStandbyMutant`, with both edits | Its story must still catch it |
+| `TestAScatteredCellGainsTeamsAndAnchors` | Four fleets with `-large` | The two whole cells need `-full-cells` | **Weaker in CI**, for its time: each took over ten minutes on a busy machine. Both passed with the change to balance |

@@ -124,7 +124,9 @@ func TestMutants(t *testing.T) {
 // Only one story shows this bug, and seeds tell it too seldom. Either of two rules prevents it.
 func TestEarlyStandbyMutant(t *testing.T) {
 	t.Parallel()
-	if b := writeOverlay(t, []edit{{"core/membership/standby.go", "!its.CaughtUp || ", ""}, countsTheChased}); *plant {
+	edits := []edit{{"core/membership/standby.go", "!its.CaughtUp || ", ""}, countsALaggard}
+	story("standby_promoted_while_behind", "SET k two: no answer yet").catch(t, edits...)
+	if b := writeOverlay(t, edits); *plant {
 		catchInTest(t, b, "a standby that was behind stalled its shard", "-run", "TestStandbyStories/behind", "-all-seeds")
 	}
 }

@@ -7,7 +7,7 @@ var parkingMutants = []struct {
 	caughtBy []catcher
 	edit     edit
 }{
-	{"a muster counts a member that is being chased", []catcher{story("standby_promoted_as_it_falls_behind", "no answer yet")}, countsTheChased},
+	{"a muster counts a member that lacks old entries", []catcher{story("standby_promoted_as_it_falls_behind", "no answer yet")}, countsALaggard},
 	{"the only voter that can hand a shard on is removed", []catcher{simulated("TestTheLastCopiesLeaveByAVoterThatWasReplaced", "a saved write died")},
 		edit{"core/replica/reconfigure.go", " || mayCarry(l, i)", ""}},
 	{"a learner's log waits for its second copy", []catcher{story("replay_races_a_second_copy", "blank [6]")},
@@ -18,7 +18,7 @@ var parkingMutants = []struct {
 		edit{"core/replica/election.go", "case e.awaitsDisks():", "case false:"}},
 }
 
-var countsTheChased = edit{"core/replica/muster.go", "f.owing != 0 && f.nudged > f.owing", "false"}
+var countsALaggard = edit{"core/replica/muster.go", "f.match < m.due", "false"}
 
 func TestParkingMutants(t *testing.T) {
 	t.Parallel()

@@ -46,7 +46,6 @@ var scriptedMutants = []struct {
 		"l.r.raft.Acknowledge(f.id, l.term, index)", "if l.r.raft.Acknowledge(f.id, l.term, index); l.config().Member(f.id).Standby {\nl.r.raft.Acknowledge(f.id-1, l.term, index)\n}"}},
 	{"a standby is a third pool", story("standby_counts_for_no_saved_write", "SET k new: OK"),
 		edit{"base/cluster/quorum.go", "m.Role&half != 0 && !m.TieBreaker", "(m.Role&half != 0 || m.Standby) && !m.TieBreaker"}},
-	{"a standby that is behind is swapped in", story("standby_promoted_while_behind", "SET k two: no answer yet"), edit{"core/membership/standby.go", "!its.CaughtUp || ", ""}},
 	{"a leader hands over before its new voters hold the log", story("standby_that_falls_behind_as_it_replaces_the_leader", "follower [1 "),
 		edit{"core/replica/transfer.go", "if t.awaitsNewVoters() {", "if false {"}},
 	{"a full standby stops growth", story("standby_on_a_full_machine", "refused, full"), edit{"core/replica/space.go", " && !l.config().Member(f.id).Standby", ""}},

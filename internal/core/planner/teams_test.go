@@ -61,7 +61,7 @@ func inTeamFleets(t *testing.T, test func(*testing.T, *model)) {
 	}
 }
 
-var fullCells = flag.Bool("full-cells", false, "with -large, also take whole cells through ten waves, at over a minute a wave")
+var fullCells = flag.Bool("full-cells", false, "with -large, also take whole cells through ten waves, and from scattered to teams, for many minutes each")
 
 func TestTeamsOutlastTenWaves(t *testing.T) {
 	inTeamFleets(t, func(t *testing.T, m *model) {
@@ -118,6 +118,9 @@ func (m *model) scatter() {
 
 func TestAScatteredCellGainsTeamsAndAnchors(t *testing.T) {
 	inTeamFleets(t, func(t *testing.T, m *model) {
+		if len(m.hosts) > 100 && !*fullCells {
+			t.Skip("it needs -full-cells")
+		}
 		m.scatter()
 		start, all := m.now, held(m.hosts)
 		t.Logf("prompt peers at first: %.1f", m.promptPeers())

@@ -14,8 +14,20 @@ import (
 // muster is a joint configuration that is chosen, and waits for its new voters to confirm a round of ReadIndex.
 type muster struct {
 	next         cluster.Config
-	round        uint64
+	round, due   uint64
 	began, asked time.Duration
+}
+
+// ageing follows the end of a leader's log from a distance. The entries up to due have had the time to ride to a lazy member.
+type ageing struct {
+	due, next uint64
+	at        time.Duration
+}
+
+func (a *ageing) tick(last uint64, now time.Duration) {
+	if now >= a.at {
+		*a = ageing{a.next, last, now + 2*wire.RideWait}
+	}
 }
 
 // needsMuster reports whether a step could commit without a majority of its new voters. One that only
@@ -29,17 +41,17 @@ func (l *leader) needsMuster(next *cluster.Config) bool {
 
 func (l *leader) beginMuster(next cluster.Config) {
 	l.rounds.round++
-	l.muster = &muster{next: next, round: l.rounds.round, began: l.r.now()}
+	l.muster = &muster{next: next, round: l.rounds.round, due: l.ageing.due, began: l.r.now()}
 	if l.concludeMuster(); l.muster != nil {
 		l.callEnough()
 		l.r.wake()
 	}
 }
 
-// absent reports whether a follower is a new voter that has yet to answer, or to acknowledge entries for which it has been chased.
+// absent reports whether a follower is a new voter that has yet to answer, or to acknowledge entries that a lazy one should have by now.
 func (m *muster) absent(f *follower) bool {
 	member := m.next.Member(f.id)
-	return member != nil && member.Role&cluster.Incoming != 0 && (f.confirmed < m.round || (f.owing != 0 && f.nudged > f.owing))
+	return member != nil && member.Role&cluster.Incoming != 0 && (f.confirmed < m.round || f.match < m.due)
 }
 
 // callEnough asks a bare majority, if the old voters have one to give.
@@ -93,6 +105,7 @@ func (l *leader) concludeMuster() {
 
 // tickMuster asks again, or gives the step up. The next review or order chooses afresh.
 func (l *leader) tickMuster() {
+	l.concludeMuster() // one that had answered may have caught up since
 	switch m := l.muster; {
 	case m == nil:
 	case l.handover.stage != 0 || !l.mustered(true) || l.r.now()-m.began >= max(stuckAfter, l.r.suspicionTimeout()):
