@@ -21,7 +21,7 @@ func TestGrowthMutants(t *testing.T) {
 		"a shard leaves its anchor behind": {simulated("TestTwoCellsAreAddedWhileServing", "has lost its anchor"),
 			edit{"core/planner/handover.go", "o.anchor = from.OnDemand &&", "o.anchor = false &&"}},
 		"an added cell begins at the oldest format": {simulated("TestTwoCellsAreAddedWhileServing", "is at format"),
-			edit{"core/node/usher.go", "Required: atlas.RequiredFormat(),", ""}},
+			edit{"core/node/usher.go", "Required: atlas.RequiredFormat(), Vacant: true,", ""}},
 		"a home ignores the claims of other cells": {simulated("TestTwoCellsAreAddedWhileServing", "calls a shard unavailable"),
 			edit{"core/planner/neighbours.go", " && l.round != n.cells[cell].rounds", ""}},
 		"an added cell counts only the shards that it has seen": {simulated("TestALostShardIsCountedByItsHome", "does not count"),

@@ -130,8 +130,8 @@ func (u *usher) addCell(m *cluster.Machine) {
 	atlas := u.cells.atlas
 	m.Cell = cluster.CellID(len(atlas))
 	row := cluster.CellSummary{
-		Cell: m.Cell, Vacant: true, Stamp: max(u.time, 1), Contacts: []cluster.Contact{m.Contact()}, Pools: map[cluster.PoolID]int{m.Pool: 1},
-		Readable: atlas.RequiredFormat(), Required: atlas.RequiredFormat(), NoStandbys: !atlas.Standbys(u.Self().Cell),
+		Cell: m.Cell, Stamp: max(u.time, 1), Contacts: []cluster.Contact{m.Contact()}, Pools: map[cluster.PoolID]int{m.Pool: 1},
+		Readable: atlas.RequiredFormat(), Required: atlas.RequiredFormat(), Vacant: true, NoStandbys: !atlas.Standbys(u.Self().Cell),
 	}
 	u.cells.merge([]cluster.CellSummary{row})
 	u.cells.tellCell(row)
