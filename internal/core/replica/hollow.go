@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -11,6 +12,7 @@ import (
 // A member may pass a split without applying it: by a snapshot, or by its removal. It is a member of the child all the
 // same, which may need its vote. So it leaves a hollow replica, which has no rows, and a log that ends before the split.
 // To Raft that is a voter which is far behind. It never leads, attests or is copied, and a snapshot makes it whole.
+// One that a recovery has overtaken leaves none: the child's own recovery has not counted on it.
 
 // parting is what a replica that goes passes on to the children that it never had.
 type parting struct {
@@ -20,20 +22,17 @@ type parting struct {
 	doubt uint64
 }
 
-func partingOf(r *Replica, depth cluster.Depth) *parting {
-	if p := r.parting; p != nil {
-		return &parting{max(p.depth, depth), p.doubt}
-	}
-	return &parting{depth, r.voice.doubt | r.state.Life&blankBit}
+func partingOf(r *Replica) *parting {
+	return cmp.Or(r.parting, &parting{doubt: r.voice.doubt | r.state.Life&blankBit})
 }
 
-// leaveHollows is for a replica that the disk has just been told to replace or drop.
-func leaveHollows(old *Replica, p *parting) {
-	h, was := old.host, &old.state
-	if p.doubt&blankBit != 0 || !h.Spec.Valid(old.shard, p.depth) {
+// leaveHollows is for a replica that the disk has just been told to drop, or to replace by one of some depth.
+func leaveHollows(old *Replica, depth cluster.Depth) {
+	h, was, p := old.host, &old.state, partingOf(old)
+	if p.doubt&blankBit != 0 || !h.Spec.Valid(old.shard, depth) {
 		return
 	}
-	for shard := range h.Spec.Children(old.shard, was.Config.Depth, p.depth) {
+	for shard := range h.Spec.Children(old.shard, was.Config.Depth, depth) {
 		s := State{
 			Format: stateFormat, Life: h.draw(false), Replica: was.Replica, Hard: disk.HardState{Term: was.AppliedTerm, Commit: was.Applied},
 			Applied: was.Applied, AppliedTerm: was.AppliedTerm, Config: was.Config, Admissions: was.Admissions, Hollow: true,

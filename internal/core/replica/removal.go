@@ -41,7 +41,10 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 	if notice.Index != 0 {
 		r.sparing.keeper, r.sparing.told = cluster.NodeID(notice.Index), r.now()
 	}
-	if r.parting = partingOf(r, cluster.Depth(notice.Commit)); !notice.Reject {
+	if r.parting = partingOf(r); !r.state.Config.PredatesReplica(cluster.ReplicaID(notice.Hint)) {
+		r.parting.depth = max(r.parting.depth, cluster.Depth(notice.Commit))
+	}
+	if !notice.Reject {
 		r.phase = removed
 	} else if r.setAside(); r.leader != nil {
 		r.raft.LearnTerm(r.Term() + 1)

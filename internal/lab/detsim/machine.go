@@ -92,11 +92,11 @@ func (w *world) boot(m *machine) {
 	seeds := slices.DeleteFunc(w.seedAddrs(), func(addr string) bool { return addr == m.facts.Addr })
 	p := w.newProcess(&m.host)
 	p.sent, p.stepped = m.outbound.collect, func() { w.afterStep(m) }
-	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
-	m.turns = newTurns(w, m.facts.LinkRate)
 	if m.image.LogDamaged && len(m.image.States) == 0 { // the store then begins its log afresh
 		m.image.Log, m.image.LogDamaged = nil, false
 	}
+	m.node, m.drive, m.replicas, m.outbound = nil, newDrive(m), map[cluster.ShardID]*sighting{}, outbound{}
+	m.turns = newTurns(w, m.facts.LinkRate)
 	n, err := node.New(
 		node.Options{Machine: m.facts, Seeds: seeds, Memory: w.setup.memory(), ReserveBytes: diskReserve, AwaitSpare: true},
 		node.Env{Kernel: m.kernel(), Marks: &m.marks, Network: p, Packets: m.takePackets, ProcessorTime: p.processorTime, Disk: m.drive, Spool: m.drive, Fetcher: &fetcher{m, p, m.turns}, Steer: m.turns.steer, TimeRequests: m.turns.timeRequests, Evaluator: newWorkers(m), Rand: w.newRand(), Log: w.logger(&m.host)},
