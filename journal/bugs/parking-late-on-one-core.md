@@ -1,4 +1,4 @@
-# Thousands of shards on one core did not always park in time
+# Thousands of shards on one core do not always park in time (open)
 
 **Found by** `test/faults/many_shards_park.py`: five nodes share one core and 8,000 shards, and four get 30 s of notice.
 
@@ -32,5 +32,6 @@ So the guess is that the line starts too late for a pace that falls afterwards.
 
 **What is left.** The story then held in 19 runs of 21 at a load of 60 to 130, four of them with a busy loop on its core. Four more could not found their cluster.
 The two that failed, at a load of 100, were not traced. The five nodes need 10 to 15 s of the core's 30, and no schedule helps if others take more.
+At a load of about 200 it held in 2 of 3, so the check stays among the open ones.
 
 **Test.** `TestLeadersSleepBeforeAndAfterTheyPark`, `TestSlowDisksParkMoreShardsAtOnce`, `TestReportsDoNotJamTheLastVoter`, and the check.
