@@ -78,6 +78,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		return // its notice is withdrawn, or it will ask again once that is known here
 	}
 	q.offers.note(order, q.now.Mono)
+	replica.SplitByOffer(q.host, order)
 	if i := slices.IndexFunc(q.queue, func(f *fetch) bool { return f.Shard == order.Shard }); i >= 0 {
 		switch f := q.queue[i]; {
 		case replica.OrdersSpare(order) && f.rounds >= zoneOnlyRounds:

@@ -60,6 +60,7 @@ func bear(r, child *Replica) {
 	if r.voice.doubt == 0 && child.state.Life&blankBit == 0 {
 		child.voice.doubt = 0
 	}
+	child.log.keepFrom = child.Applied() // its first leader has no other word of where an absent member will begin
 	child.start()
 	l := r.leader
 	if l == nil {
@@ -120,6 +121,26 @@ func expects(h *Host, shard cluster.ShardID, id cluster.ReplicaID) bool {
 // Obstructs reports whether a snapshot must go to another node, since a replica here has some of its hashes.
 func Obstructs(h *Host, order *wire.Fetch) bool {
 	return h.Spec.Valid(order.Shard, order.Depth) && overlapping(h, order.Shard, order.Depth) != nil && !expects(h, order.Shard, order.Replica)
+}
+
+// SplitByOffer is splitsByLog for the offer of a salvage. A replica whose log is as long takes no
+// copy, and may have no leader to tell it of the commit. Until it splits, its node refuses the child's copy too.
+func SplitByOffer(h *Host, offer *wire.Fetch) {
+	r := h.Replica(offer.Shard)
+	if r == nil || r.leader != nil || offer.Replica != cluster.Salvaged || offer.Depth <= r.state.Config.Depth || !r.log.has(offer.End.Index, offer.End.Term) {
+		return
+	}
+	for _, e := range r.log.after(r.Applied()) {
+		if e.GetIndex() > offer.End.Index || entry.DivisionOf(e) == nil {
+			continue
+		}
+		// A recovery applies entries that had not committed, under a new id.
+		if c, _ := entry.ReadConfig(e); offer.Leader == cluster.Salvaged || c.Member(offer.Leader) != nil {
+			r.raft.Commit(e.GetIndex())
+			r.drain()
+		}
+		return
+	}
 }
 
 // awaitSplit has the next checkpoint begin soon. Until it has stored both halves, the disk

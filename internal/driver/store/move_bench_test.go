@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
@@ -23,9 +24,9 @@ import (
 func BenchmarkMove(b *testing.B) {
 	server := httptest.NewTLSServer(nil) // for its certificate
 	defer server.Close()
-	for _, count := range []int{250, 38_000} {
+	for _, shard := range []struct{ rows, valueBytes int }{{250, 1040}, {38_000, 1040}, {500_000, 50}} {
 		from, to, span := openReal(b), openReal(b), testMap.Span(0)
-		from.do(func(done func()) { from.Install(0, span, nil, stage(from, 0, count, make([]byte, 1040)), done) })
+		from.do(func(done func()) { from.Install(0, span, nil, stage(from, 0, shard.rows, make([]byte, shard.valueBytes)), done) })
 		stored := from.view.versions[0]
 		size := stored.tables.Size()
 		measure := func(name string, send func(io.Writer) error, receive func(io.Reader)) {
@@ -41,15 +42,19 @@ func BenchmarkMove(b *testing.B) {
 				b.ReportMetric((processorTime()-began).Seconds()*1e3/float64(b.N), "cpu-ms/op")
 			})
 		}
-		measure("tables", func(w io.Writer) error {
-			out := NewOutgoing(from.Snapshot(span), nil, stored.rowBytes, nil)
-			return errors.Join(out.Send(w, table.Newest), out.Close())
-		}, func(r io.Reader) {
-			staged := to.Stage()
-			state := must2(staged.Receive(r))
-			to.do(func(done func()) { to.Install(0, span, state, staged, done) })
-			to.do(func(done func()) { to.Drop(0, span, done) })
-		})
+		move := func(name string, only ...rows.Span) {
+			measure(name, func(w io.Writer) error {
+				out := NewOutgoing(from.Snapshot(span), nil, stored.rowBytes, nil).Only(only, false)
+				return errors.Join(out.Send(w, table.Newest), out.Close())
+			}, func(r io.Reader) {
+				staged := to.Stage()
+				state := must2(staged.Receive(r))
+				to.do(func(done func()) { to.Install(0, span, state, staged, done) })
+				to.do(func(done func()) { to.Drop(0, span, done) })
+			})
+		}
+		move("tables")
+		move("rows", span) // as a half goes until it is merged
 		path := filepath.Join(b.TempDir(), "copy")
 		measure("file", func(w io.Writer) error {
 			_, err := io.Copy(w, io.NewSectionReader(fileOf(stored.tables[0]), 0, size))
