@@ -51,7 +51,7 @@ Holding splits off during a backup was dropped too: an interrupted backup never 
 
 - A shard splits only while all its members answer and stay. So one that waits for an absent anchor does not.
 - A split waits for a moment without locks. It holds new transactions for 100 ms at a time, eight times, and then gives up until it is ordered again.
-- A lagging member that takes a snapshot from after a split gives up its stale rows of the upper half before it has the child's.
+- A lagging member that takes a snapshot from after a split gives up its stale rows of the upper half before it has the child's. That is an [open bug](bugs/missed-split-drops-a-half.md).
 - A copy of a half that is not merged yet goes row by row, not as whole tables.
 - A gateway of release 0.7 gets no answer from a split shard, and says that it has no leader.
 - `recover` from a survivor that is older than a split counts the halves on the node's thread.

@@ -26,7 +26,9 @@ func BenchmarkMove(b *testing.B) {
 	defer server.Close()
 	for _, shard := range []struct{ rows, valueBytes int }{{250, 1040}, {38_000, 1040}, {500_000, 50}} {
 		from, to, span := openReal(b), openReal(b), testMap.Span(0)
-		from.do(func(done func()) { from.Install(0, span, nil, stage(from, 0, shard.rows, make([]byte, shard.valueBytes)), done) })
+		from.do(func(done func()) {
+			from.Install(0, span, nil, stage(from, 0, shard.rows, make([]byte, shard.valueBytes)), done)
+		})
 		stored := from.view.versions[0]
 		size := stored.tables.Size()
 		measure := func(name string, send func(io.Writer) error, receive func(io.Reader)) {
