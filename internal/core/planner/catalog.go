@@ -132,6 +132,23 @@ func forget(p *Planner, s *shard) {
 	delete(p.byID, s.id)
 }
 
+// forgetUndone drops the children whose hashes a rebuilt ancestor owns again, since its recovery found no trace of the split.
+func forgetUndone(p *Planner) {
+	for i := len(p.shards) - 1; i >= 0; i-- {
+		s := p.shards[i]
+		for id := s.id; uint32(id) >= p.spec.Shards && !p.vouched(s); id = p.spec.Parent(id) {
+			parent := p.lodgers[p.spec.Parent(id)].Holding
+			if own := p.shard(p.spec.Parent(id)); own != nil {
+				parent = p.Neighbours.holding(own)
+			}
+			if parent.Serves && parent.Version >= cluster.RecoveryLeap && parent.Depth < p.spec.BornAt(id) {
+				forget(p, s)
+				break
+			}
+		}
+	}
+}
+
 // mark sets or clears a shard's index in the sets of its machines.
 func (s *shard) mark(on bool) {
 	for _, m := range s.nodes {

@@ -114,3 +114,15 @@ func TestAChildWithoutALeaderIsCounted(t *testing.T) {
 		t.Errorf("%+v", s.Shards)
 	}
 }
+
+func TestAChildIsForgottenIfARecoveryUndoesItsSplit(t *testing.T) {
+	r := newRig(1)
+	r.config.Depth = 2
+	r.Observe(1, r.leads(1, 5, 3))
+	r.config.Depth = 1
+	r.Observe(1, r.leads(2, 5+cluster.RecoveryLeap, 3))
+	r.wait(time.Second)
+	if r.Plan(); r.shard(1) == nil || r.shard(2) != nil {
+		t.Errorf("%+v", r.Status().Troubles)
+	}
+}
