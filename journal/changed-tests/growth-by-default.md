@@ -9,3 +9,4 @@
 | `admin`'s mock fleet | Its atlas always had two rows | It has one for each cell | A further row now means an added cell |
 | The plant "a planner has the last copy that stays deleted" | | The same edit, after a variable was renamed | |
 | The simulation's frames | Recycled, and their polls' bodies spoilt, as soon as they were received | Recycled after the step, as the real loop does | A carrier rightly passes a body on within the step. It sent a spoilt one, which failed a rare seed as not linearizable. Whatever is kept past a step still shows |
+| The story of a backup amid transfers | Began at once | In seeds that add a cell, it waits for the handovers | It needs one replica to stay throughout, which held before cells were added. Other seeds are as they were |

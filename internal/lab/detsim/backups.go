@@ -32,6 +32,10 @@ const (
 // cut one by one or from each other, and meanwhile they split, and gateways and nodes stop. The accounts in it must sum to zero.
 func (s *stage) backUpAmidTransfers() {
 	s.rest()
+	// A handover replaces every replica that has kept a copy, and the story does not begin again as a backup would.
+	if s.reached[fleetGrows] > 0 && s.await(meetTime, s.grown) {
+		s.awaitHomes()
+	}
 	var accounts []string
 	for i := range 2 * s.spec.Shards {
 		accounts = append(accounts, fmt.Sprint("account:", s.traffic.clock, ":", i))
