@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Every machine of a cell gets 30 s of notice, while three machines in three pools stay in another cell, which growth has added.
 
-In one case those three have only just begun that cell. In the other it had shards, and loses half of its pools in the same wave.
+Those three have only just begun that cell. With the argument `open` it has shards, and loses half of its pools in the same wave.
 Right: every saved key can be read once the machines have gone.
 Control: no cell is added.
 """
@@ -30,25 +30,17 @@ def story():
     time.sleep(6)
     saved = save(market.client(), {f"key{i}": b"%d" % i for i in range(200)})
 
-    def wave(staying, when):
-        market.reclaim([name for name in market.machines() if name not in staying], 30)
-        time.sleep(35)
-        market.seeds = market.addresses(staying)
-        expect_saved(market.client(), saved, 10, when)
-
-    first = [market.add(pool) for pool in POOLS[:3]]
+    staying = [market.add(pool) for pool in POOLS[:3]]
     need(CONTROL or within(30, lambda: market.totals() == [12, 0]), "no second cell began")
-    time.sleep(5)
-    if not os.environ.get("ONLY_SECOND"):
-        wave(first, "after all but a new cell's three machines had gone")
-        for pool in POOLS:
+    if sys.argv[1:] == ["open"]:
+        for pool in POOLS[3:]:
             market.add(pool)
-    for pool in POOLS[3:]:
-        market.add(pool)
-    need(within(80, lambda: market.healthy() and (CONTROL or market.totals() == [6, 6])), f"the cells have {market.totals()} shards")
+        need(within(80, lambda: market.healthy() and market.totals() == [6, 6]), f"the cells have {market.totals()} shards")
     time.sleep(10)
-    wave(first, "after one cell and half of the other had gone")
-    return "every key outlasted both waves"
+    market.reclaim([name for name in market.machines() if name not in staying], 30)
+    time.sleep(35)
+    expect_saved(market.client(), saved, 10, "after the machines had gone")
+    return "every key outlasted the wave"
 
 
 check(story, private=True)

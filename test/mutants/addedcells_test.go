@@ -18,6 +18,8 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/roster/roster.go", "m.Cell != cmp.Or(p, r.self).Cell", "m.Cell != r.self.Cell"}},
 		"a cell that is reclaimed keeps its shards": {simulated("TestShardsLeaveAnAddedCellThatIsReclaimed", ""),
 			edit{"core/planner/handover.go", " || (!h.fit && s.step.why == whyNoPlace)", ""}},
+		"a cell that has only begun is no refuge": {simulated("TestADoomedCellGivesItsShardsToOneThatHasOnlyBegun", ""),
+			edit{"core/planner/handover.go", " || (h.needed && h.staying > 0)", ""}},
 		"a shard leaves its anchor behind": {simulated("TestTwoCellsAreAddedWhileServing", "has lost its anchor"),
 			edit{"core/planner/handover.go", "o.anchor = from.OnDemand &&", "o.anchor = false &&"}},
 		"an added cell begins at the oldest format": {simulated("TestTwoCellsAreAddedWhileServing", "is at format"),

@@ -28,6 +28,8 @@ type Tidings struct {
 	Strays []StrayOn `cbor:",omitempty"`
 	// Fit means that its cell has the pools for a shard's voters.
 	Fit bool `cbor:",omitempty"`
+	// Doomed means that none of its machines is staying.
+	Doomed bool `cbor:",omitempty"`
 	// Offers are machines that would each take the first copy of one shard. Weight is what its mean spot
 	// machine holds, or zero if the cell is full-grown. A cell whose machines hold less keeps its shards.
 	Offers []cluster.Machine `cbor:",omitempty"`

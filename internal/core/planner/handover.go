@@ -16,7 +16,8 @@ import (
 //  3. That planner replaces the members that are its guests. An anchor stays until the home has room for one.
 //
 // Nothing records a handover. If an election takes the lead back, the second step is repeated. If the home
-// is no longer fit, the old cell takes the third step itself. A cell that is not fit gives its shards to any that is. See journal/added-cells.md.
+// is no longer fit, the old cell takes the third step itself. A cell that is not fit gives its shards to any that is,
+// and one whose machines are all leaving to any that has a machine left. See journal/added-cells.md.
 
 const (
 	// An added cell opens with 1/openingShare of a full one's machines. It takes shards once gateways have had learnTime to hear of it.
@@ -37,6 +38,8 @@ type handover struct {
 	staying, spot, pools int
 	// fit says that the cell has the pools for a shard's voters.
 	fit bool
+	// needed says that some cell has shards, and no machine that is staying.
+	needed bool
 	// homeSince is when the planner first saw that shards belong in its cell.
 	homeSince time.Duration
 	// offered and exported are turns among the machines and the shards.
@@ -57,9 +60,9 @@ func (h *handover) review() {
 	h.homeSince = p.since(h.homeSince, int(p.cell) < p.homes && !slices.Contains(p.vacant, p.cell))
 }
 
-// opens reports whether this is an added cell that has enough machines for shards, or has been given one by a recovery.
+// opens reports whether this is an added cell that has enough machines for shards, is needed for them, or has been given one by a recovery.
 func (h *handover) opens() bool {
-	return uint16(h.p.cell) >= h.p.spec.Cells && ((h.fit && h.spot >= Opening(h.full)) || h.p.known > 0)
+	return uint16(h.p.cell) >= h.p.spec.Cells && ((h.fit && h.spot >= Opening(h.full)) || (h.needed && h.staying > 0) || h.p.known > 0)
 }
 
 // Opening returns how many spot machines an added cell needs before it takes shards, given the size of a full one.
@@ -68,11 +71,11 @@ func Opening(full int) int { return max(full/openingShare, cluster.ReplicationFa
 // offer adds to some tidings their share of the machines that would take another shard now. A cell in need is always offered some.
 func (h *handover) offer(t *wire.Tidings, inNeed bool) {
 	p, f := h.p, &h.p.fleet
-	room := guestsPerMachine * h.spot
+	room := guestsPerMachine * cmp.Or(h.spot, h.staying)
 	for _, m := range f.guests {
 		room -= int(truth(!m.OnDemand && !inNeed)) * m.replicas
 	}
-	if !h.fit || room <= 0 || !p.informed() || (!inNeed && (!h.calm() || p.now-h.homeSince < learnTime)) {
+	if room <= 0 || !p.informed() || (!inNeed && (!h.calm() || p.now-h.homeSince < learnTime)) {
 		return
 	}
 	t.Weight = truth(h.staying < h.full || h.full == 0) * f.meanWeight
@@ -80,8 +83,8 @@ func (h *handover) offer(t *wire.Tidings, inNeed bool) {
 	for range f.machines {
 		h.offered++
 		m := f.machines[h.offered%len(f.machines)]
-		if f.ready(m) && m.cond == fit && m.FitToLead() && !m.OnDemand && m.takes(p.largest, cluster.StandbyFill) &&
-			float64(m.weight) < cluster.SpreadCeiling*f.meanWeight {
+		if f.ready(m) && m.cond == fit && m.FitToLead() && m.takes(p.largest, cluster.StandbyFill) &&
+			(!h.fit || (!m.OnDemand && float64(m.weight) < cluster.SpreadCeiling*f.meanWeight)) {
 			if t.Offers = append(t.Offers, m.Machine.Machine); len(t.Offers) == most {
 				return
 			}
@@ -108,7 +111,10 @@ func (h *handover) export(t *wire.Tidings) {
 			continue
 		}
 		if i := slices.IndexFunc(offers, func(to cluster.Machine) bool { return h.send(s, &to) }); i >= 0 {
-			offers = slices.Delete(offers, i, i+1)
+			used := offers[i]
+			if offers = slices.Delete(offers, i, i+1); s.short() { // a rescue cannot wait for the next tidings
+				offers = append(offers, used)
+			}
 		}
 	}
 }

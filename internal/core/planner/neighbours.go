@@ -31,9 +31,9 @@ type Letter struct {
 type neighbour struct {
 	contact cluster.Contact
 	heardAt time.Duration
-	// rounds counts its tidings. Homes and fit are as in the last.
-	rounds, homes int
-	fit           bool
+	// rounds counts its tidings. The rest is as in the last. Punctual means that its running time agrees.
+	rounds, homes         int
+	fit, doomed, punctual bool
 }
 
 // neighbours is a planner's dealings with the others.
@@ -74,14 +74,16 @@ func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 	p := n.p
 	t := &wire.Tidings{
 		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed,
-		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit,
+		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit, Doomed: p.handover.staying == 0,
 	}
 	for _, s := range p.shards {
 		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
 			t.Held = append(t.Held, n.holding(s))
 		}
 	}
-	p.handover.offer(t, n.heard(cell) && !n.takes(cell))
+	if from := &n.cells[cell]; p.handover.fit || (n.heard(cell) && from.doomed) {
+		p.handover.offer(t, n.heard(cell) && !n.takes(cell))
+	}
 	n.post(cell, t)
 }
 
@@ -103,12 +105,13 @@ func (n *neighbours) heard(cell cluster.CellID) bool {
 	return int(cell) < n.p.homes && n.cells[cell].heardAt != 0 && n.p.now-n.cells[cell].heardAt < tidingsFor
 }
 
-// takes reports whether a cell, which may be this one, can give a shard all its voters.
+// takes reports whether a cell, which may be this one, can give a shard all its voters. For a doomed cell, any that is not will do.
 func (n *neighbours) takes(cell cluster.CellID) bool {
 	if cell == n.p.cell {
 		return n.p.handover.fit
 	}
-	return n.heard(cell) && n.cells[cell].fit
+	other := &n.cells[cell]
+	return n.heard(cell) && other.punctual && (other.fit || (n.p.handover.staying == 0 && !other.doomed))
 }
 
 // awaited reports whether a cell that has yet to speak may have the shards that are unknown here.
@@ -130,7 +133,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	}
 	setHomes(p, t.Homes, slices.DeleteFunc(slices.Clone(p.vacant), func(cell cluster.CellID) bool { return cell == t.Cell && t.Fit }))
 	from, ruling := &n.cells[t.Cell], &wire.Ruling{}
-	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit && t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
+	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit, t.Doomed, t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
 	for _, held := range t.Held {
 		n.claim(t.Cell, held, ruling)
 	}
