@@ -164,6 +164,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A test of the rewritten reads and writes, and of anchors](paths-review.md)
 - [A review of queues and of backups in a series](queues-and-backups-review.md)
 - [A review of users, the gateways' secret and following](review-of-rights-and-following.md)
+- [A review of splits inside nodes](review-of-splits.md)
+- [A test of splits and added cells](growth-review.md)
 
 ## Figures of earlier releases
 

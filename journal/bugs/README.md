@@ -18,9 +18,11 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
+- [A member that missed a split gives up the upper half too early](missed-split-drops-a-half.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
+- [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
@@ -156,6 +158,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A new planner let `trust-clocks` through just after a step back](new-planner-trusts-a-step-back.md)
 - [A new machine expired no key for its first 2 s](newcomer-expires-nothing.md)
 - [A node's memory passed its bound in three ways](node-memory-kept.md)
+- [A wave with notice lost a cell's shards beside idle machines](notice-beside-a-small-cell.md)
 - [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
@@ -178,7 +181,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
 - [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
 - [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
-- [Thousands of shards on one core did not always park in time](parking-late-on-one-core.md)
 - [An announced wave cost hundreds of shards their majority](parking-too-late.md)
 - [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
@@ -193,6 +195,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
 - [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
+- [Recover failed, or threw rows away, when its survivors had missed splits](recover-after-missed-splits.md)
 - [`recover` deleted the only copy of the latest writes for a bad block](recover-drops-latest-copy.md)
 - [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](recover-fences-eight.md)
 - [`recover` fenced the machines that it told the operator to bring back](recover-fences-sound-copies.md)
