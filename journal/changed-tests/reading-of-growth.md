@@ -1,6 +1,6 @@
 # A second reading of the tests that changed with growth
 
-A review made by a model that wrote none of these changes. It read the whole difference from `d081d96` to `82dbf42` in the existing files of `test`, `scenarios`, `.ci`, the simulation and the planner's tests.
+A review made by a model that wrote none of these changes. It read the whole difference from `d081d96` to `dfca947` in the existing files of `test`, `scenarios`, `.ci`, the simulation and the planner's tests.
 No scenario's limit changed. Renamed calls, and additions, are not listed.
 
 ## Loosened, and restored
@@ -22,6 +22,7 @@ They keep the default, since their subjects are a whole disk and one key.
 | The simulation's `checkAgreement`. **It was not listed** | It skips hollow replicas, and salvaged copies of any child in seeds that go beyond the promise | The first have no rows. A recovery may cut the second from no log. 700 such seeds showed no disagreement without that second exemption, so it is rarely needed |
 | The bound on rescues | A fifth of the seeds that are no sieges add a cell, and go without it | It cannot judge several cells |
 | Sieges. **It was not listed** | A quarter of those with an on-demand machine now play `allSpot` in place of another script | That has checks of its own |
+| `backUpAmidTransfers` | Where a cell is added it waits for the handover, so no simulated backup meets one | The story cannot begin again, as a backup does. Seeds without an added cell are as before |
 | Health in the simulation | A lost anchor may stay a standby for ten minutes | That is the new design. Its end is checked |
 | `awaitEmptyQueues`. **This reading changed it** | Spilled log is allowed while such an anchor is awaited | The design keeps that log, which failed a seed of `TestWaitersAndSubscribersFollowSplits`. Default seeds outlast the wait first, so they lose nothing |
 | The planner's `settle` | Its limit does not run while replacements are awaited. A wait without end would show only as Go's timeout | Some moves now wait that long |
@@ -34,7 +35,7 @@ They keep the default, since their subjects are a whole disk and one key.
 
 ## As strict, or stricter
 
-- `replaced_anchor_returns.py`, `TestAWavesStandbysAreRebuiltInTheirZone` (at most 2.1, for 2.2), `backUpAmidTransfers` and `awaitNoRows` are stricter.
+- `replaced_anchor_returns.py`, `TestAWavesStandbysAreRebuiltInTheirZone` (at most 2.1, for 2.2), the verdict of `backUpAmidTransfers` and `awaitNoRows` are stricter.
 - The five checks that [were founded with `--split-mb 0`](growth-by-default.md) keep their workloads.
 - `survivor`, `holders`, bad blocks, `overwriteWatched` and the simulation's recovery only follow splits and added cells. Frames are recycled when the real loop does it.
 - The siege `rollOut` sizes its links by the mean machine. Some seeds get faster links, and some slower.
