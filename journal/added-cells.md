@@ -56,6 +56,13 @@ Now a cell with no shard and too few pools calls itself *vacant*, and `drain` wa
 | To 36 nodes, with cells of 16 | 1,301 shards in three cells. No call failed, and all 33,000 keys read back. The longest calls while shards split took 188 and 831 ms, and one in the calm took 948 |
 | Full size, twice | Stopped at 120 nodes, with calls timing out. The kernel shared the cores between sessions, so in the second all nodes together got 3.5 |
 | Full size, each node in a session of its own | No call failed, but the script waited at 120 nodes for nine machines in ten to hold their share. After the first wave, 1,597 of 1,625 anchors rested in one zone, and half of its spot machines stayed empty. That is not mended. The script now waits for seven in ten |
+| The same again, once | In 15 minutes it grew to 264 spot nodes and 15,647 shards, 61 times as many, in two cells. No call failed, none of 47,070 checked answers was wrong, and all 103,125 keys read back |
+
+For the last two, the provider was built with `Setsid` for its processes. That is not in the repo, and a quiet machine needs none.
+
+The last run missed the target of 300 ms for a split. The longest calls of its three phases of splitting took 247, 699 and 250 ms, at loads of 141, 345 and 172. Those figures do not tell a split's stall from a starved processor.
+
+Its handover was slow: about 2.5 shards a second, so the new cell had 2,358 of its 7,800 at the end. The cause was not traced. A guess is that the old cell's own routine orders use up the pace that they share.
 
 ## Limits
 
