@@ -9,7 +9,7 @@
 
 1. It takes a snapshot of the parent, and leaves a hollow child.
 2. The parent removes it, having checked only that the lower half has a copy that lasts. This one was read, and not shown.
-3. `recover` rebuilds the parent from a later copy on another machine, which has no child. It then recreates the child empty, and does not name the replica that has its older rows.
+3. `recover` rebuilds the parent from a later copy on another machine, which has no child. It then recreated the child empty. This one is [fixed](recover-after-missed-splits.md).
 
 All need the child to lose every other copy, so a shard with a majority loses nothing. `recover` warns of the loss.
 A shard splits only while all members answer, so the member must fall behind within about a second of the split.
@@ -22,4 +22,4 @@ A shard splits only while all members answer, so the member must fall behind wit
 | Install both snapshots together | The parent's rescue would wait for the child's leader, which may not exist or may have removed this member |
 | Let the hollow replica keep the stored tables, uncounted | The store needs an install that divides, and `recover` must count such a half and find its alarms. This covers all three ways, and looks best |
 
-**Test.** `TestOpenBugAMemberThatMissedASplitGivesUpTheUpperHalf` shows the first way, and `TestOpenBugARecoveryPassesOverAChildsLastRows` the third.
+**Test.** `TestOpenBugAMemberThatMissedASplitGivesUpTheUpperHalf` shows the first way, and `TestARecoveryFindsAChildsLastRows` guards the third.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -9,7 +8,7 @@ import (
 )
 
 // One survivor has the whole from before a split, and the other only the lower half.
-func TestOpenBugARecoveryPassesOverAChildsLastRows(t *testing.T) {
+func TestARecoveryFindsAChildsLastRows(t *testing.T) {
 	var survivors []Survivor
 	for depth := range cluster.Depth(2) {
 		c := cluster.NewConfig([]cluster.Machine{{ID: 1, Pool: "a"}, {ID: 2, Pool: "b"}, {ID: 3, Pool: "c"}, {ID: 4, Pool: "d"}, {ID: 5, Pool: "e"}})
@@ -17,8 +16,11 @@ func TestOpenBugARecoveryPassesOverAChildsLastRows(t *testing.T) {
 		facts := wire.ReplicaFacts{Replica: c.Members[depth].ID, LastIndex: c.Version, Config: c}
 		survivors = append(survivors, Survivor{Node: c.Members[depth].Node, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{facts}}})
 	}
-	if slices.ContainsFunc(Plan(roots(0), survivors), func(r Repair) bool { return r.Loss == AllLost }) {
-		t.Skip("expected to fail: the child is recreated empty (journal/bugs/missed-split-drops-a-half.md)")
+	repairs := Plan(roots(0), survivors)
+	if len(repairs) != 2 || repairs[0].Node != survivors[1].Node {
+		t.Fatalf("want the parent from its later copy, and then the child: %+v", repairs)
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+	if child := repairs[1]; child.Node != survivors[0].Node || child.Loss != SavedElsewhere || child.Rebuild.CutUp == nil {
+		t.Errorf("the child is not cut out of the whole: %+v", child)
+	}
 }
