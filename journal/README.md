@@ -166,6 +166,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A review of users, the gateways' secret and following](review-of-rights-and-following.md)
 - [A review of splits inside nodes](review-of-splits.md)
 - [A test of splits and added cells](growth-review.md)
+- [A review of the faster paths](review-of-faster-paths.md)
 
 ## Figures of earlier releases
 

@@ -166,9 +166,13 @@ func (p *Planner) Status() *wire.CellStatus {
 	}
 	for _, m := range p.fleet.machines {
 		if m.listed {
+			standbys := m.standbys
+			if m.OnDemand { // its own are anchors that are away, which it keeps also with standbys off
+				standbys = 0
+			}
 			status.Machines = append(status.Machines, wire.MachineStatus{
 				Machine: m.Machine.Machine, Silent: m.silent(),
-				Replicas: m.replicas, Standbys: m.standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
+				Replicas: m.replicas, Standbys: standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
 				Room: m.roomInAll(), DiskFree: m.diskFree, Received: m.received, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})
 			// The books have only the shards that a leader has reported here, and none of the copies that are kept for a recovery, or that one never saw.
