@@ -152,8 +152,9 @@ func (c *crew) runNear(ctx context.Context, shard cluster.ShardID, next func() *
 			cell.doubt()
 			return cmp.Or(err, errNoReplica)
 		}
-		m := c.rank(holding)[0]
-		if done, err = c.run(ctx, m, next(), heed); err == nil || !mayPass(err) {
+		t := next()
+		m := c.rank(holding, t.pacesWrites())[0]
+		if done, err = c.run(ctx, m, t, heed); err == nil || !mayPass(err) {
 			return err
 		}
 		if !errors.Is(err, snapshot.ErrBusy) {

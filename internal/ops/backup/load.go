@@ -56,6 +56,9 @@ func (r *restore) load(ctx context.Context, from Storage, p *part, compare bool)
 // hasty reports whether the nodes need not spare their requests: a cluster that was empty has none yet.
 func (r *restore) hasty() bool { return r.existing == Refuse }
 
+// pacesWrites reports whether a task belongs on its shard's leader. A node can pace only its own link, and the copies leave by the leader's.
+func (t *task) pacesWrites() bool { return t.Load != nil && !t.Load.Compare && !t.Hasty }
+
 // delegate is load on a node that holds the first of the part's hashes.
 func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRange, compare bool) error {
 	if err := cluster.Cover(r.to.Map, hashes, func(shard cluster.Range) error { return r.seal(ctx, shard.HashRange) }); err != nil {

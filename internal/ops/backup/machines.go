@@ -130,8 +130,8 @@ func (s *machines) shun(m *cluster.Machine) {
 	s.failed[m.ID] = time.Now()
 }
 
-// rank puts the voters in the order in which to try them.
-func (s *machines) rank(holding admin.Holding) []*cluster.Machine {
+// rank puts the voters in the order in which to try them. With leaderFirst, a leader in good health comes before all others.
+func (s *machines) rank(holding admin.Holding, leaderFirst bool) []*cluster.Machine {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -144,7 +144,7 @@ func (s *machines) rank(holding admin.Holding) []*cluster.Machine {
 		return cost
 	}
 	unfit := func(m *cluster.Machine) int {
-		return cost(m.Gone || now.Sub(s.failed[m.ID]) < shunFor, m.Leaving() || m.Ailing, m.Zone != s.zone, m.OnDemand)
+		return cost(m.Gone || now.Sub(s.failed[m.ID]) < shunFor, m.Leaving() || m.Ailing, leaderFirst && m.ID != holding.Leader, m.Zone != s.zone, m.OnDemand)
 	}
 	voters := slices.Clone(holding.Voters)
 	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })

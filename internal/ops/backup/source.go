@@ -157,7 +157,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 	err = cmp.Or(err, errNoReplica)
 	notKept := 0
 	var busy error
-	for _, m := range r.rank(holding) {
+	for _, m := range r.rank(holding, false) {
 		at.Request.Source = m.ID
 		if err = use(m, at); err == nil || ctx.Err() != nil || isLocal(err) {
 			return err
