@@ -30,6 +30,8 @@ type Host interface {
 	Scratch() string
 	// Open returns one of the node's replicas, which does not change until it is released.
 	Open(wire.SnapshotRequest) (content table.Snapshot, release func(), err error)
+	// LinkRate is cluster.Machine.LinkRate.
+	LinkRate() int64
 	// PaceLink waits until the node can spare its link for some bytes, and PaceDisk its disk.
 	PaceLink(ctx context.Context, bytes int) error
 	PaceDisk(ctx context.Context, bytes int)
@@ -88,6 +90,8 @@ func (h host) Open(request wire.SnapshotRequest) (table.Snapshot, func(), error)
 	}
 	return source.(store.Outgoing).Content(), func() { _ = source.Close() }, nil // the reader sees its own failures
 }
+
+func (h host) LinkRate() int64 { return h.server.config.Node.Machine.LinkRate }
 
 func (h host) PaceLink(ctx context.Context, bytes int) error {
 	return h.snapshots.PaceBackup(ctx, bytes)

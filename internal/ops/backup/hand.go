@@ -31,14 +31,17 @@ const (
 	sessionIdle = 30 * time.Second
 	// paceBytes is how much a task moves or reads in one turn.
 	paceBytes = 32 << 10
-	// socketBytes bounds what S3 can send ahead of the pace, which requests would queue behind.
-	socketBytes = 64 << 10
+	// aheadTime is how much of a link S3 may fill ahead of the pace, which requests would queue behind.
+	aheadTime = 3 * time.Millisecond
+	// That is at least a few jumbo frames, and at most what the pace needs to a bucket nearby.
+	leastAheadBytes, mostAheadBytes = 16 << 10, 64 << 10
 )
 
 // Hand does a node's share of backups and restores.
 type Hand struct {
 	secretFile string
 	web        aws.HTTPClient
+	makeWeb    sync.Once
 
 	mu      sync.Mutex
 	tasks   int
@@ -47,18 +50,26 @@ type Hand struct {
 }
 
 // NewHand returns a hand that costs nothing until it is given a task.
-func NewHand(secretFile string) *Hand {
-	return &Hand{secretFile: secretFile, web: awshttp.NewBuildableClient().WithTransportOptions(limitReadAhead, watchForStalls(quietTime))}
+func NewHand(secretFile string) *Hand { return &Hand{secretFile: secretFile} }
+
+// aheadBytes takes a link's bytes a second, or zero if they are not known.
+func aheadBytes(linkRate int64) int {
+	if linkRate == 0 {
+		return mostAheadBytes
+	}
+	return int(min(max(float64(linkRate)*aheadTime.Seconds(), leastAheadBytes), mostAheadBytes))
 }
 
-func limitReadAhead(t *http.Transport) {
-	dial := t.DialContext
-	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
+func limitReadAhead(bytes int) func(*http.Transport) {
+	return func(t *http.Transport) {
+		dial := t.DialContext
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return conn, conn.(*net.TCPConn).SetReadBuffer(bytes)
 		}
-		return conn, conn.(*net.TCPConn).SetReadBuffer(socketBytes)
 	}
 }
 
@@ -87,6 +98,9 @@ func (h *Hand) do(l *line, node server.Host, t *task) (done outcome, err error) 
 	if t.Hasty {
 		pace = func(ctx context.Context, _ int) error { return ctx.Err() }
 	}
+	h.makeWeb.Do(func() {
+		h.web = awshttp.NewBuildableClient().WithTransportOptions(limitReadAhead(aheadBytes(node.LinkRate())), watchForStalls(quietTime))
+	})
 	place := t.Place.open(pacedClient{h.web, pace}, l)
 	o := &Options{Patience: t.Patience, Incremental: t.Incremental, scratch: node.Scratch()}
 	switch {
