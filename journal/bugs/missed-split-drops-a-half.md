@@ -14,12 +14,26 @@
 All need the child to lose every other copy, so a shard with a majority loses nothing. `recover` warns of the loss.
 A shard splits only while all members answer, so the member must fall behind within about a second of the split.
 
-**What was weighed.** None of these is small, and none was built.
+**What was weighed.** None of these is small.
 
 | Way out | Cost |
 |---|---|
 | Cut a salvaged child off first, as `recover` does | It counts half a shard on the node's thread. And the parent would be stored at a depth that its log has not reached |
 | Install both snapshots together | The parent's rescue would wait for the child's leader, which may not exist or may have removed this member |
 | Let the hollow replica keep the stored tables, uncounted | The store needs an install that divides, and `recover` must count such a half and find its alarms. This covers all three ways, and looks best |
+
+**A fix that is not in.** [This patch](missed-split-drops-a-half.patch) joins the first way out to the last. The replica that goes counts its upper half, and leaves those rows to the hollow child.
+The disk stores that in one commit with the parent's install or drop (`Bequeath`), so the parent is never stored at a depth that its log has not reached.
+The stored tables alone would not do, since they lack all writes since the last checkpoint. Only `recover` uses the rows, when there is no other copy, and it warns of a loss.
+
+With it the open test gets its key back, and fails again if the rows are not kept. The touched packages' tests pass, but of the simulation's only the stories of splits and recoveries were run, with all seeds, and 200 seeds.
+Those pass, and the 31 planted bugs of splits are still caught. It never ran on real processes, and is held back for these reasons. The first two were read, and not shown.
+
+- A drop now writes a table first, and frees only half a shard. A full disk depends on drops, and its reserve may not cover that.
+- The count ignores a failed read, which was safe only after `recover` had read the copy through. A bad block would give the child wrong totals.
+- It counts on the node's thread, and now amid rescues. A bare scan of 48 MB in 697,000 rows took 35, 43 and 51 ms, from memory on a busy machine. A cold disk was not measured.
+- No test cuts the real store's power during the new commit, and no story recovers after a removal.
+
+A blank or salvaged replica leaves no hollow, so it still gives up its rows. The patch also lacks a planted bug, and the changes to comments and the manual.
 
 **Test.** `TestOpenBugAMemberThatMissedASplitGivesUpTheUpperHalf` shows the first way, and `TestARecoveryFindsAChildsLastRows` guards the third.
