@@ -16,6 +16,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
+- [A hub kept electing a candidate that could not hear it](hub-that-its-client-cannot-hear.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [A member that missed a split gives up the upper half too early](missed-split-drops-a-half.md)
@@ -127,6 +128,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A busy shard never got its standby back](hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](hot-transactions-collapse.md)
 - [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
+- [The only voter that could win waited for its team without end](hub-waits-for-the-team.md)
 - [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
 - [Import refused files of the newest Redis and Valkey](import-newer-servers.md)
 - [A replica's AOF base was imported as whole](import-replica-base.md)

@@ -75,8 +75,11 @@ func (h *Host) noteUrgentCampaign(r *Replica) {
 // awaitCampaign puts the shards first in which this node is the first voter to try, so that nodes seldom pick the same.
 func (h *Host) awaitCampaign(r *Replica) {
 	ahead := r.election.votersAhead()
-	place := r.election.due + time.Duration(ahead)*2*r.suspicionTimeout()
-	if ahead >= cluster.SavePools-1 && h.now < place {
+	wait := time.Duration(ahead) * 2 * r.suspicionTimeout()
+	place := r.election.due + wait
+	// The team gets that time once. If it reaches no majority, each of its campaigns puts this one off anew.
+	waited := r.election.lead == 0 && h.now >= r.election.since+wait
+	if ahead >= cluster.SavePools-1 && h.now < place && !waited {
 		return // a lazy voter or an anchor has a short line, and would take the shard from its team
 	}
 	h.recovery.campaigns = append(h.recovery.campaigns, waitingCampaign{r, ahead, place})
