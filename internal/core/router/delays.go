@@ -139,7 +139,12 @@ func (d *delays) noteTail(node cluster.NodeID, trip, now time.Duration) {
 // suspicionTimeout is how long a node that owes an answer may send nothing. It takes two
 // slow nodes to stretch it, since one may just have been paused.
 func (d *delays) suspicionTimeout(now time.Duration) time.Duration {
-	return max(leastSuspicionTimeout, min(suspicionTrips*d.trip, mostSuspicionTimeout), (d.slowest[1].until-now)/suspicionDecay)
+	return max(leastSuspicionTimeout, min(suspicionTrips*d.trip, mostSuspicionTimeout), d.tail(now))
+}
+
+// tail is twice the longest round trip that two nodes have taken of late.
+func (d *delays) tail(now time.Duration) time.Duration {
+	return (d.slowest[1].until - now) / suspicionDecay
 }
 
 // congested reports whether the cell has more work than it can do promptly.
