@@ -11,6 +11,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
+- [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
