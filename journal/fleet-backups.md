@@ -56,6 +56,8 @@ Requests' p99 over the calm's, for reads and writes. Two of the six runs are lef
 | Restore into a serving cluster | 1.6 to 4.3 | 1.4 to 2.7 |
 | Second backup | 1.8 to 7.3 | 1.3 to 8.9 |
 
+[A later entry](requests-beside-backups.md) has the causes, and newer figures.
+
 ## Wrong guesses
 
 - The second backup's p99 was taken for the cost of reading at full pace. But the command shared a node's thin link, and wrote its list of 384 shards 100 times in three seconds. Records of progress are now spaced by what they cost.
