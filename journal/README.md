@@ -143,6 +143,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A lesser secret for gateways](gateways-secret.md)
 - [The chart, the image and the Terraform module](kubernetes.md)
 - [One process for a laptop](one-process.md)
+- [What requests wait behind in a backup](requests-beside-backups.md)
 
 ## Testing
 
