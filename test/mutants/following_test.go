@@ -17,6 +17,8 @@ func TestFollowingMutants(t *testing.T) {
 		"a move's source may pass its other half": {once, edit{"ops/follow/across.go", "err = r.flushKey(ctx, []byte(to.name))", "_ = to"}},
 		"the sweep takes a follower's keys":       {lifetimes, edit{shard, "return x.Shut && h.class == keyRows", "return false"}},
 		"a follower's keys expire":                {lifetimes, edit{"redis/command/head.go", "if x.following {", "if false {"}},
+		"a command without the flag changes a shut shard": {catcher{follow, "^TestNoClientChangesARowOfAShutShard$", "want"},
+			edit{shard, "if len(x.Tx.Changes()) > before.changes {", "if false {"}},
 		"an earlier run goes on writing": {catcher{follow, "^TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd$", "want"},
 			edit{shard, "case p.Runner != a.Runner:", "case false:"}},
 		"a gateway may end a follow": {catcher{follow, "^TestOnlyAnOperatorShutsOrOpens$", "want"},

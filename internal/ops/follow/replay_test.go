@@ -327,3 +327,21 @@ func TestWhatCannotBeFollowedIsNamed(t *testing.T) {
 		wantError(t, b.play(b.start(), "ping", "xadd s maxlen = 5 limit 9 1-1 limit 2", "xtrim s minid = 0-1 limit 9", line), want)
 	}
 }
+
+// Neither of these is flagged as a write, and each would store a row.
+func TestNoClientChangesARowOfAShutShard(t *testing.T) {
+	b := newBench(t, 1)
+	r := b.start()
+	must(t, b.play(r, "hset cart tea 1", "pexpireat cart 5"))
+	order := command.Transaction(nil, [][]byte{command.Append(nil, "once", "token"), command.Append(nil, "incr", "orders")})
+	for _, args := range []command.Args{command.Words("_watch", "cart"), order} {
+		_, err := b.ask(t.Context(), home, true, args)
+		wantError(t, err, "READONLY")
+	}
+	must(t, b.play(r, "persist cart"))
+	must(t, Abandon(t.Context(), b.Target))
+	b.want("hget cart tea", "$1 1")
+	_, err := b.ask(t.Context(), home, true, order)
+	must(t, err)
+	b.want("get orders", "$1 1")
+}

@@ -195,9 +195,13 @@ func (x *request) run(spec *Spec, args Args) error {
 	if spec.Has(Write) && !x.Writable {
 		return errReadOnly
 	}
-	if x.Shut && spec.Has(Write) && !x.following && !spec.passesDoor() {
-		return ErrShut
+	if x.Shut && !x.following && !spec.passesDoor() {
+		return runShutOut(x, spec, args)
 	}
+	return runAdmitted(x, spec, args)
+}
+
+func runAdmitted(x *request, spec *Spec, args Args) error {
 	if x.Lane == eval.Inline && (spec.Has(Script) || spec.Name == "_load") {
 		if keys, _ := spec.KeysIn(args); len(keys) > 0 {
 			_, _ = x.load(keys[0]) // other writes queue behind the first row that a request reads

@@ -170,6 +170,21 @@ func (s *Spec) passesDoor() bool {
 	return slices.Contains([]string{"_pact", "_plan", "_follow", "_wipe", "_apply", "_load", "_listen", "_notify", "_events"}, s.Name)
 }
 
+// runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
+// A write that would change nothing is refused too, since the source would never learn of it.
+func runShutOut(x *request, spec *Spec, args Args) error {
+	if spec.Has(Write) {
+		return ErrShut
+	}
+	before := x.mark()
+	err := runAdmitted(x, spec, args)
+	if len(x.Tx.Changes()) > before.changes {
+		x.undo(before)
+		return cmp.Or(err, error(ErrShut))
+	}
+	return err
+}
+
 // spared reports whether the sweep must leave a head alone, however long ago it expired.
 func spared(x *request, h *head) bool { return x.Shut && h.class == keyRows }
 
