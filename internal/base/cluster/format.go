@@ -11,8 +11,7 @@ type Format uint16
 // not read it. What an earlier release stored still opens, and counts as this format from then on.
 const Format5 Format = 5
 
-// Format6 is the first format that release ce999f9 does not read. Every new kind of entry, row, status and
-// request field waits behind this one gate. It adds:
+// Format6 is that of release 92107043. It adds:
 //   - the command ONCE, and the rows that record its tokens
 //   - salvaged copies: their id, their orders and offers, the tail of the log in their state, and the message Carried
 //   - the commands that block, and their watches; pub/sub, and the rows of its exchanges
@@ -30,6 +29,10 @@ const Format5 Format = 5
 //   - polls that one voter carries to two others
 const Format6 Format = 6
 
+// Format7 is the first format that release 92107043 does not read. Whatever that release would
+// refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
+const Format7 Format = 7
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -37,7 +40,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: Format5, Newest: Format6}
+var BuildFormats = Formats{Oldest: Format5, Newest: Format7}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,
