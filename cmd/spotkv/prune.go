@@ -48,6 +48,6 @@ func (c *pruneCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w\nThe backups listed above are unharmed. Run the same command again", err)
 	}
-	fmt.Printf("Deleted the backups up to %s, and %d files. Any that remain there belong to later backups.\n", last, files)
+	fmt.Printf("Deleted the backups up to %s, and %d files. Any that remain there are needed by other backups, or are no backup's.\n", last, files)
 	return nil
 }

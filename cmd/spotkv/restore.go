@@ -37,7 +37,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("The backup has %s.\n", describeBackup(manifest))
+		fmt.Printf("Reading %s, of cluster %v.\nThe backup has %s.\n", storage, manifest.Cluster.ID, describeBackup(manifest))
 		if c.VerifyOnly {
 			if err = c.verify(ctx, manifest, storage, o); err == nil {
 				fmt.Println("Every file is whole.")

@@ -135,6 +135,7 @@ func (f *transferFlags) showing(ctx context.Context, match []string, job func(ba
 			Parallel: given(f.Parallel, ownParallel), Rate: given(f.RateMB, ownRateMB) * 1e6, Patience: f.Patience, Match: match,
 			Progress: func(p backup.Progress) { latest.Store(&p); trouble.Store(nil) },
 			Retrying: func(err error) { trouble.Store(&err) },
+			Tell:     func(sentence string) { fmt.Fprintln(os.Stderr, sentence) },
 			Refused:  func(err error) { fmt.Fprintln(os.Stderr, "Refused:", err) },
 		})
 	}()

@@ -34,6 +34,9 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 	if err != nil {
 		return nil, err
 	}
+	if o.Incremental {
+		defer o.keepRunning(ctx, to)()
+	}
 	m, err := o.startManifest(ctx, from.Cluster.Spec(), to, resume)
 	if err != nil {
 		return nil, err
@@ -60,7 +63,11 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 // findPlace returns where in a place the backup goes, and in a series the files that each shard may borrow from.
 func (o *Options) findPlace(ctx context.Context, to Storage, spec cluster.Spec, resume bool) (Storage, map[cluster.ShardID][]Base, error) {
 	if o.Incremental {
-		return series{to, o}.next(ctx, spec, resume)
+		s, err := o.beginSeries(ctx, to, spec.ID)
+		if err != nil {
+			return nil, nil, err
+		}
+		return s.next(ctx, spec, resume)
 	}
 	switch found, err := o.exists(ctx, to, seriesName); {
 	case err != nil:

@@ -42,6 +42,8 @@ type Options struct {
 	Retrying func(error)
 	// Refused, if set, is told of each key or script that the cluster would not take, one at a time.
 	Refused func(error)
+	// Tell, if set, is given sentences that the operator should read.
+	Tell func(string)
 	// Match, unless empty, has glob patterns. A restore or import leaves out keys that fit none.
 	Match []string
 	// Afresh has a restore or import take no notice of an earlier run that was interrupted.
@@ -76,6 +78,12 @@ type Progress struct {
 func (o *Options) report(p Progress) {
 	if o.Progress != nil {
 		o.Progress(p)
+	}
+}
+
+func (o *Options) tell(format string, args ...any) {
+	if o.Tell != nil {
+		o.Tell(fmt.Sprintf(format, args...))
 	}
 }
 

@@ -65,6 +65,12 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if name == "" || strings.ContainsAny(name, ":@") {
 		return nil, errors.New("an S3 address is s3://BUCKET/PREFIX, with no host, port or credentials")
 	}
+	// Files' names are cleaned as paths, so a listing must go by the same prefix.
+	if prefix = path.Clean(strings.Trim(prefix, "/")); prefix == "." {
+		prefix = ""
+	} else if strings.HasPrefix(prefix+"/", "../") {
+		return nil, errors.New("an S3 address cannot lead out of its bucket")
+	}
 	if u, err := url.Parse(options.Endpoint); options.Endpoint != "" && (err != nil || u.Host == "" || u.User != nil || (u.Scheme != "http" && u.Scheme != "https")) {
 		return nil, errors.New("an S3 endpoint is https://HOST[:PORT] or http://HOST[:PORT], with no credentials")
 	}
@@ -103,7 +109,7 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if client.Options().Region == "" {
 		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
 	}
-	return &bucket{client, name, strings.Trim(prefix, "/"), cmp.Or(options.largestUpload, largestUpload)}, nil
+	return &bucket{client, name, prefix, cmp.Or(options.largestUpload, largestUpload)}, nil
 }
 
 func newRetryer() aws.Retryer {
@@ -255,6 +261,9 @@ func (b *bucket) List(ctx context.Context) (names []string, err error) {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return nil, b.classify(err)
+		}
+		if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
+			return nil, errors.New("the server cut the listing short, and gave no way to get the rest")
 		}
 		for _, folder := range page.CommonPrefixes {
 			names = append(names, strings.TrimSuffix(strings.TrimPrefix(aws.ToString(folder.Prefix), prefix), "/")+"/")

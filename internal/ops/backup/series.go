@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strconv"
@@ -18,25 +20,89 @@ const (
 	seriesName = "series"
 	// claimPrefix and a number name a file by which a backup keeps the one that it builds on from being pruned.
 	claimPrefix = "builds-on-"
-	// unprunedName is the first file that a backup writes in its folder, and the first that pruning deletes there.
+	// unprunedName is the label by which a folder is the series' own. A backup writes it before any data, and pruning deletes it before any.
+	// Release 0.8 left it empty.
 	unprunedName = "unpruned"
+
+	seriesText = "These backups share files. Delete old ones only with `spotkv prune`.\n"
+	// clusterPrefix and the cluster's id follow that, unless release 0.8 began the series.
+	clusterPrefix = "They are of cluster "
 )
+
+var errNoSeries = errors.New("holds no series: name the place that `spotkv backup --incremental` was given")
 
 type series struct {
 	Storage
 	*Options
+	// cluster is empty if the series does not name it.
+	cluster string
+}
+
+func (o *Options) openSeries(ctx context.Context, place Storage) (series, error) {
+	if found, err := o.exists(ctx, place, seriesName); err != nil {
+		return series{}, err
+	} else if !found {
+		return series{}, fmt.Errorf("%s %w", place, errNoSeries)
+	}
+	text, err := o.readText(ctx, place, seriesName)
+	_, id, _ := strings.Cut(text, clusterPrefix)
+	return series{place, o, strings.TrimSpace(id)}, err
+}
+
+// beginSeries opens a cluster's series, and first makes the place one if need be.
+func (o *Options) beginSeries(ctx context.Context, place Storage, of cluster.ID) (series, error) {
+	if err := o.checkVacant(ctx, place); err != nil {
+		return series{}, err
+	}
+	// Another first backup makes its folder after the series, so this looks in the opposite order.
+	numbers, err := o.numbered(ctx, place, "", "/")
+	if err != nil {
+		return series{}, err
+	}
+	s, err := o.openSeries(ctx, place)
+	switch id := fmt.Sprint(of); {
+	case err == nil && s.cluster != "" && s.cluster != id:
+		return s, s.ofAnotherCluster()
+	case !errors.Is(err, errNoSeries):
+		return s, err
+	case len(numbers) > 0:
+		return s, fmt.Errorf("%s has a folder %s that is of no series: give the series a place of its own", place, folderName(numbers[0]))
+	default:
+		return series{place, o, id}, o.put(ctx, place, seriesName, strings.NewReader(seriesText+clusterPrefix+id+"\n"))
+	}
+}
+
+func (s series) ofAnotherCluster() error {
+	return fmt.Errorf("%s holds the backups of another cluster: give each cluster a place of its own", s.Storage)
+}
+
+// folder is a numbered name in a series.
+type folder struct {
+	Storage
+	number int
+	// closed means that it is no folder after all, as with a link to a disk that is away.
+	closed bool
 }
 
 func folderName(number int) string { return fmt.Sprintf("%06d", number) }
 
-func (s series) folder(number int) Storage { return s.Folder(folderName(number)) }
+func (s series) folder(number int) folder {
+	return folder{Storage: s.Folder(folderName(number)), number: number}
+}
+
+// numberIn returns the number that stands between a prefix and a suffix in a name, or zero.
+func numberIn(name, prefix, suffix string) int {
+	if n, _ := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(name, prefix), suffix)); n > 0 && name == prefix+folderName(n)+suffix {
+		return n
+	}
+	return 0
+}
 
 // numbered returns, in order, the numbers that stand between a prefix and a suffix in the names of a place.
 func (o *Options) numbered(ctx context.Context, in Storage, prefix, suffix string) (numbers []int, err error) {
 	names, err := o.list(ctx, in)
 	for _, name := range names {
-		n, _ := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(name, prefix), suffix))
-		if n > 0 && name == prefix+folderName(n)+suffix {
+		if n := numberIn(name, prefix, suffix); n > 0 {
 			numbers = append(numbers, n)
 		}
 	}
@@ -44,20 +110,56 @@ func (o *Options) numbered(ctx context.Context, in Storage, prefix, suffix strin
 	return numbers, err
 }
 
-// survey returns the numbers of all folders, and of up to so many of the last that have a manifest. The newest come first.
-func (s series) survey(ctx context.Context, most int) (all, whole []int, err error) {
-	if all, err = s.numbered(ctx, s.Storage, "", "/"); err != nil {
-		return nil, nil, err
+// folders lists the numbered names, the highest first. It trusts no listing that lacks the file which is known to be there.
+func (s series) folders(ctx context.Context) (folders []folder, err error) {
+	names, err := s.list(ctx, s.Storage)
+	if err != nil {
+		return nil, err
+	} else if !slices.Contains(names, seriesName) {
+		return nil, fmt.Errorf("the listing of %s is incomplete: it lacks the file %q, which is there", s.Storage, seriesName)
 	}
-	slices.Reverse(all)
-	for i := 0; i < len(all) && len(whole) < most; i++ {
-		if found, err := s.exists(ctx, s.folder(all[i]), manifestName); err != nil {
-			return nil, nil, err
-		} else if found {
-			whole = append(whole, all[i])
+	for _, name := range names {
+		bare, open := strings.CutSuffix(name, "/")
+		if n := numberIn(bare, "", ""); n > 0 && (open || !slices.Contains(names, name+"/")) {
+			folders = append(folders, folder{s.Folder(bare), n, !open})
 		}
 	}
-	return all, whole, nil
+	slices.SortFunc(folders, func(a, b folder) int { return cmp.Compare(b.number, a.number) })
+	return folders, nil
+}
+
+func (s series) hasManifest(ctx context.Context, f folder) (bool, error) {
+	if f.closed {
+		return false, fmt.Errorf("%s is named as a backup is, but is a file or a broken link", f)
+	}
+	return s.exists(ctx, f, manifestName)
+}
+
+func (s series) labelOf(f folder) string {
+	return strings.TrimSpace(folderName(f.number) + " " + s.cluster)
+}
+
+// owns reports whether a backup of this series made a folder, under that number, and pruning has not begun on it.
+func (s series) owns(ctx context.Context, f folder) (bool, error) {
+	if label, err := s.readText(ctx, f, unprunedName); err != nil || label != "" {
+		return label == s.labelOf(f), err
+	}
+	return s.exists(ctx, f, unprunedName)
+}
+
+// survey returns the highest number in use, and those of up to so many of the series' last whole backups, the newest first.
+func (s series) survey(ctx context.Context, most int) (highest int, whole []int, err error) {
+	folders, err := s.folders(ctx)
+	for i := 0; i < len(folders) && len(whole) < most && err == nil; i++ {
+		var found bool
+		if found, err = s.hasManifest(ctx, folders[i]); found {
+			found, err = s.owns(ctx, folders[i])
+		}
+		if highest = folders[0].number; found {
+			whole = append(whole, folders[i].number)
+		}
+	}
+	return highest, whole, err
 }
 
 func first(numbers []int) int {
@@ -69,22 +171,22 @@ func first(numbers []int) int {
 
 // next returns the folder for a new backup, and the files that each shard may borrow from.
 func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Storage, map[cluster.ShardID][]Base, error) {
-	if err := s.checkVacant(ctx, s.Storage); err != nil {
-		return nil, nil, err
-	}
-	all, whole, err := s.survey(ctx, 1)
-	if err == nil {
-		err = s.mark(ctx, all)
+	number, whole, err := s.survey(ctx, 1)
+	if resume = resume && err == nil && number != first(whole); resume {
+		resume, err = s.owns(ctx, s.folder(number))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	number := first(all)
-	if !resume || number == first(whole) {
+	if !resume {
 		number++
 	}
-	if err := s.put(ctx, s.folder(number), unprunedName, strings.NewReader("")); err != nil || len(whole) == 0 {
-		return s.folder(number), nil, err
+	to := s.folder(number)
+	if err := s.noteRunning(ctx, to); err != nil {
+		return nil, nil, err
+	}
+	if err := s.put(ctx, to, unprunedName, strings.NewReader(s.labelOf(to))); err != nil || len(whole) == 0 {
+		return to.Storage, nil, err
 	}
 	// Pruning looks for manifests and then for claims, and this does the reverse. So either that sees
 	// the claim, or this sees the newer backup for whose sake that deletes the claimed one.
@@ -92,25 +194,15 @@ func (s series) next(ctx context.Context, spec cluster.Spec, resume bool) (Stora
 		base := first(whole)
 		bases, err := s.basesIn(ctx, base, spec)
 		if err == nil {
-			err = s.put(ctx, s.folder(number), claimPrefix+folderName(base), strings.NewReader(""))
+			err = s.put(ctx, to, claimPrefix+folderName(base), strings.NewReader(""))
 		}
 		if err == nil {
 			_, whole, err = s.survey(ctx, 1)
 		}
 		if err != nil || first(whole) == base {
-			return s.folder(number), bases, err
+			return to.Storage, bases, err
 		}
 	}
-}
-
-// mark makes the place a series, unless it has numbered folders of something else, which pruning would delete.
-func (s series) mark(ctx context.Context, folders []int) error {
-	if found, err := s.exists(ctx, s.Storage, seriesName); err != nil || found {
-		return err
-	} else if len(folders) > 0 {
-		return fmt.Errorf("%s has a folder %s that is of no series, and `spotkv prune` would delete it: give the series a place of its own", s.Storage, folderName(folders[0]))
-	}
-	return s.put(ctx, s.Storage, seriesName, strings.NewReader("These backups share files. Delete old ones only with `spotkv prune`.\n"))
 }
 
 // checkUnpruned withdraws the manifest of a backup of a series, and fails, if pruning has begun on its folder.
@@ -122,19 +214,19 @@ func (o *Options) checkUnpruned(ctx context.Context, folder Storage) error {
 	if found, err := o.exists(ctx, folder, unprunedName); err != nil || found {
 		return err
 	}
-	return errors.Join(fmt.Errorf("%s was pruned, since a backup that began later had finished first", folder), o.removeManifests(ctx, folder))
+	return errors.Join(fmt.Errorf("%s was pruned, since it seemed abandoned and a later backup had finished", folder), o.removeManifests(ctx, folder))
 }
 
 // basesIn returns each shard's files in one backup, as any other folder names them.
 func (s series) basesIn(ctx context.Context, number int, spec cluster.Spec) (map[cluster.ShardID][]Base, error) {
 	m, err := s.readManifest(ctx, s.folder(number), manifestName)
 	switch {
-	case errors.Is(err, ErrDamaged):
+	case errors.Is(err, ErrDamaged), errors.Is(err, fs.ErrNotExist): // as when it was pruned before it could be claimed
 		return nil, nil
 	case err != nil:
 		return nil, err
 	case m.Cluster != spec:
-		return nil, fmt.Errorf("%s holds the backups of another cluster: give each cluster a place of its own", s.Storage)
+		return nil, s.ofAnotherCluster()
 	}
 	bases := make(map[cluster.ShardID][]Base, len(m.Shards))
 	for _, shard := range m.shardIDs() {
@@ -143,18 +235,4 @@ func (s series) basesIn(ctx context.Context, number int, spec cluster.Spec) (map
 		bases[shard] = worthKeeping(append(p.Bases, Base{Stored: p.Stored, Lends: p.Holds}))
 	}
 	return bases, nil
-}
-
-// Newest returns the folder of a series' last whole backup, or with unfinished its last of any kind.
-// It returns any other place as it is.
-func Newest(ctx context.Context, place Storage, unfinished bool, o Options) (Storage, error) {
-	if found, err := o.exists(ctx, place, seriesName); err != nil || !found {
-		return place, err
-	}
-	s := series{place, &o}
-	all, whole, err := s.survey(ctx, 1)
-	if unfinished || len(whole) == 0 {
-		whole = all
-	}
-	return s.folder(max(first(whole), 1)), err
 }

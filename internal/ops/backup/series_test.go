@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
@@ -65,6 +66,7 @@ func (s *shop) begin(t *testing.T, place Storage) func() *Manifest {
 		entries = append(entries, command.Entry{Kind: command.StringEntry, Name: []byte(key), Values: command.Words(s.keys[key])})
 	}
 	return func() *Manifest {
+		defer seriesOptions.keepRunning(t.Context(), to)()
 		m := newManifest(sampleSpec)
 		m.bases = bases
 		must(t, m.fill(t.Context(), copyOf(entries), to, &seriesOptions))
@@ -237,12 +239,13 @@ func (b beforeManifest) Create(ctx context.Context, name string, content io.Read
 	return b.Storage.Create(ctx, name, content)
 }
 
-func TestABackupThatIsOvertakenAndPrunedFails(t *testing.T) {
+func TestABackupThatSeemsAbandonedAndIsPrunedFails(t *testing.T) {
 	place, s := Dir(t.TempDir()), newShop(100)
 	slow, _, err := seriesOptions.findPlace(t.Context(), place, sampleSpec, false)
 	must(t, err)
 	err = newManifest(sampleSpec).fill(t.Context(), copyOf(nil), beforeManifest{slow, func() {
 		s.begin(t, place)()
+		must(t, slow.Put(t.Context(), runningName, strings.NewReader(time.Now().Add(-abandonedAfter).Format(time.RFC3339))))
 		prune(t, place, 1)
 	}}, &seriesOptions)
 	wantError(t, err, "was pruned")

@@ -108,14 +108,19 @@ func (d Dir) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(d), name))
 }
 
-// List implements Storage.
+// List implements Storage. A link to a folder counts as one.
 func (d Dir) List(context.Context) (names []string, err error) {
 	entries, err := os.ReadDir(filepath.Clean(string(d))) // as its files' names are
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if names = append(names, entry.Name()); entry.IsDir() {
+		isFolder := entry.IsDir()
+		if entry.Type() == fs.ModeSymlink {
+			target, err := os.Stat(filepath.Join(string(d), entry.Name()))
+			isFolder = err == nil && target.IsDir()
+		}
+		if names = append(names, entry.Name()); isFolder {
 			names[len(names)-1] += "/"
 		}
 	}
