@@ -45,7 +45,7 @@ def story():
         done = target.command("restore", "--from", place, *(s3 if place.startswith("s3:") else ()))
         if done.returncode:
             need(place != PLAIN, done.stderr)
-            return "refused"
+            return f"refused: {done.stderr.strip()}"
         got, keys = restored.insist("GET", "night"), restored.insist("DBSIZE")
         expect(got == b"%d" % number, f"restore exited with 0 and gave night {got.decode()} with {keys} keys, not night {number} with {50 * number + 1}")
         return f"night {number} came back"
