@@ -24,7 +24,21 @@ func TestConnectionMutants(t *testing.T) {
 	for _, m := range connectionMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			catcher{"redis/conn", "^TestSimulation$", m.prints}.catch(t, m.edit)
+			catcher{"redis/conn", "^TestSimulation$/plain", m.prints}.catch(t, m.edit)
+		})
+	}
+}
+
+func TestStrayedScriptMutants(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]struct{ prints, passedOver string }{
+		"one that runs again after UNKNOWN": {"a reply is untrue", "o.strayed && !refused"},
+		"one that is never refused":         {"outlasted its hold", "o.strayed && refused"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			catcher{"redis/conn", "^TestSimulation$/varied", m.prints}.catch(t,
+				edit{"redis/conn/lane.go", "\t\tif o.write {\n", "\t\tif " + m.passedOver + " {\n\t\t} else if o.write {\n"})
 		})
 	}
 }

@@ -200,7 +200,7 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 		p.noteFailure(l)
 		p.fail(l, result.Err)
 	case command.Strayed(result.Body):
-		l.ops[0].strayed, l.ops[0].others = true, []uint64{l.hash}
+		l.ops[0].strayed = true
 	case !p.shared.pressed():
 		p.distribute(l, result.Body)
 	case size == 0 && !p.shared.finishes(lightBytes), size > opBytes && !l.write && !p.shared.finishes(p.held+size):
@@ -283,20 +283,21 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 	}
 }
 
-// fail answers a lane whose call failed. The commands behind it on its tag fail too, since
-// they have been held about as long. But reads that only shared the fate of a
-// refused write get a call of their own: a parked shard still serves them.
+// fail answers a lane whose call failed. Every write in that call gets the failure, since one that stays in its lane runs again.
+// The commands behind it on its tag fail too, since they have been held about as long. But reads that only shared
+// the fate of a refused write get a call of their own: a parked shard still serves them.
 func (p *pipeline) fail(l *lane, err error) {
 	refused := errors.Is(err, router.ErrNotApplied)
-	for i, o := range l.ops {
-		switch {
-		case !o.sharesTag(l.ops[0]):
-		case i >= l.sent && (o.write || !l.write):
-			p.refuse(o, errBehind)
-		case o.write:
+	for _, o := range l.ops[:l.sent] {
+		if o.write {
 			p.refuse(o, err)
-		case !l.write || (i < l.sent && !refused):
+		} else if !l.write || !refused {
 			p.refuse(o, readFailure(err))
+		}
+	}
+	for _, o := range l.ops[l.sent:] {
+		if o.sharesTag(l.ops[0]) && (o.write || !l.write) {
+			p.refuse(o, errBehind)
 		}
 	}
 }

@@ -41,11 +41,13 @@ func (p *pipeline) batchLen() int {
 	if first.job != nil {
 		return 0
 	}
-	mixed := slices.ContainsFunc(ops[1:min(len(ops), runOps)], func(o *op) bool { return first.others != nil || !o.sharesTag(first) })
+	mixed := slices.ContainsFunc(ops[1:min(len(ops), runOps)], func(o *op) bool { return first.spans() || !o.sharesTag(first) })
 	if mixed && !first.large && p.shared.finishes(lightBytes) {
 		return len(ops)
+	} else if first.spans() {
+		return 1
 	}
-	return min(len(first.others), 1)
+	return 0
 }
 
 // startBatch hands some of the queue to the coordinator, which answers as many of those as suits it.

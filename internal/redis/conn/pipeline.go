@@ -75,10 +75,13 @@ type op struct {
 
 func (o *op) bytes() int { return opBytes + len(o.body) + 8*len(o.others) + len(o.reply) }
 
-// queues reports whether it must pass through the connection's queue.
-func (o *op) queues() bool { return o.ordered || o.others != nil }
+// spans reports whether it uses several tags.
+func (o *op) spans() bool { return o.others != nil || o.strayed }
 
-func (o *op) sharesTag(other *op) bool { return o.hash == other.hash && o.others == nil }
+// queues reports whether it must pass through the connection's queue.
+func (o *op) queues() bool { return o.ordered || o.spans() }
+
+func (o *op) sharesTag(other *op) bool { return o.hash == other.hash && !o.spans() }
 
 // pipeline holds one connection's commands from when they are read until their
 // replies are written. They wait in the queue, or if they need no order, in the lane of their tag.

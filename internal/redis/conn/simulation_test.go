@@ -26,18 +26,34 @@ const longestPause = 200 * ms
 // caller is an application's thread. It pushes rising numbers on lists of its own, so each list shows the order in
 // which its writes have landed. It sends one batch of commands at a time, and often gives up and closes its connection.
 type caller struct {
-	w      *world
-	keys   []string
-	socket *socket
+	w    *world
+	keys []string
+	line *sharedLine
+	// varied lets it choose unordered connections, and send scripts that also push on a list which they have not declared.
+	varied bool
 	// rounds is how many more batches it sends.
 	rounds int
 	// batch is what is under way, since sent.
 	batch []*request
 	sent  time.Duration
 	// pushes are all that it has sent, by number less one.
-	pushes    []*request
-	impatient bool
+	pushes []*request
 }
+
+// sharedLine is the connection of some callers.
+type sharedLine struct {
+	*socket
+	callers   []*caller
+	impatient bool
+	// takers are those of the replies to come.
+	takers []func(resp.Value)
+}
+
+// strayingScript has no space, at which a socket would split it.
+const strayingScript = "redis.call('rpush',ARGV[2],ARGV[1]);return(redis.call('rpush',KEYS[1],ARGV[1]))"
+
+// undeclared names the list on which that script repeats a key's pushes.
+func undeclared(key string) string { return "copy:" + key }
 
 type request struct {
 	text string
@@ -45,6 +61,7 @@ type request struct {
 	keys   []string
 	number int
 	write  bool
+	strays bool
 	batch  []*request
 	// reply is empty if the caller did not wait for it.
 	reply string
@@ -55,10 +72,27 @@ func (r *request) failed() bool { return strings.HasPrefix(r.reply, "-") }
 func (r *request) confirmed() bool { return r.reply != "" && !r.failed() }
 
 func (c *caller) dial() {
-	c.socket = c.w.dial()
-	switch c.impatient = c.w.random.IntN(4) == 0; {
-	case c.impatient:
+	l, s := c.line, c.w.dial()
+	l.socket, l.takers = s, nil
+	s.onReply = func() {
+		if len(l.takers) == 0 {
+			c.w.t.Fatal("a reply came for no command")
+		}
+		take, reply := l.takers[0], s.replies[0]
+		l.takers, s.replies = l.takers[1:], nil
+		take(reply)
+	}
+	for _, other := range l.callers {
+		if other.batch != nil { // which was lost with the last connection
+			other.batch = nil
+			c.w.after(0, other.next)
+		}
+	}
+	switch l.impatient = c.w.random.IntN(4) == 0; {
+	case l.impatient:
 		c.play(&request{text: "client setname " + []string{"impatient", "impatient:unordered"}[c.w.random.IntN(2)]})
+	case c.varied && c.w.random.IntN(2) == 0:
+		c.play(&request{text: "client setname unordered"})
 	case c.w.random.IntN(2) == 0: // at once, on any key that it has just given up
 		c.play(slices.Concat(c.push(0, c.keys[0]), c.push(0, c.keys[1]), c.push(0, c.keys[2]))...)
 	default:
@@ -80,6 +114,18 @@ func (c *caller) push(padding int, keys ...string) (requests []*request) {
 	return slices.Concat([]*request{{text: "multi"}}, requests, []*request{r})
 }
 
+// pushByScript may put the script in a MULTI.
+func (c *caller) pushByScript(key string) []*request {
+	r := c.push(0, key)[0]
+	r.strays, r.text = true, fmt.Sprintf("eval %s 1 %s %d: %s", strayingScript, key, r.number, undeclared(key))
+	if c.w.random.IntN(4) > 0 {
+		return []*request{r}
+	}
+	queued := &request{text: r.text}
+	r.text = "exec"
+	return []*request{{text: "multi"}, queued, r}
+}
+
 func (c *caller) next() {
 	if c.rounds--; c.rounds < 0 {
 		return
@@ -93,6 +139,8 @@ func (c *caller) next() {
 	for range length {
 		key := c.keys[random.IntN(len(c.keys))]
 		switch draw := random.IntN(100); {
+		case c.varied && draw < max(40/length, 2):
+			batch = append(batch, c.pushByScript(key)...)
 		case draw < 55:
 			batch = append(batch, c.push(padding, key)...)
 		case draw < 60:
@@ -104,7 +152,7 @@ func (c *caller) next() {
 			batch = append(batch, &request{text: others[random.IntN(len(others))]})
 		}
 	}
-	s := c.socket
+	s := c.line.socket
 	if random.IntN(2) == 0 { // its reader gets no processor for a while
 		s.pauseReader(true)
 		c.w.after(c.w.upTo(longestPause), func() { s.pauseReader(false) })
@@ -121,31 +169,36 @@ func (c *caller) next() {
 }
 
 func (c *caller) play(batch ...*request) {
-	s, texts := c.socket, []string(nil)
+	s := c.line.socket
+	c.batch, c.sent = batch, c.w.Mono()
 	for _, r := range batch {
-		r.batch, texts = batch, append(texts, r.text)
-	}
-	c.batch, c.sent, s.replies = batch, c.w.Mono(), nil
-	s.onReply = func() {
-		if len(s.replies) > len(c.batch) {
-			c.w.t.Fatal("a reply came for no command")
-		}
-		if c.judge(batch[len(s.replies)-1], s.replies[len(s.replies)-1]); len(s.replies) == len(batch) {
-			c.batch = nil
-			c.w.after(c.w.upTo(300*ms), c.next)
-		}
+		r.batch = batch
 	}
 	// Behind a read, the rest may come much later, as from another user of the connection.
 	if len(batch) > 1 && !batch[0].write && batch[0].keys != nil {
-		s.send(texts[0])
+		c.send(batch[:1])
 		c.w.after(c.w.upTo(6*time.Second), func() {
 			if !s.closed {
-				s.send(texts[1:]...)
+				c.send(batch[1:])
 			}
 		})
 	} else {
-		s.send(texts...)
+		c.send(batch)
 	}
+}
+
+func (c *caller) send(requests []*request) {
+	var texts []string
+	for _, r := range requests {
+		texts = append(texts, r.text)
+		c.line.takers = append(c.line.takers, func(reply resp.Value) {
+			if c.judge(r, reply); r == r.batch[len(r.batch)-1] {
+				c.batch = nil
+				c.w.after(c.w.upTo(300*ms), c.next)
+			}
+		})
+	}
+	c.line.send(texts...)
 }
 
 func numberOf(v resp.Value) int {
@@ -158,10 +211,10 @@ func (c *caller) judge(r *request, reply resp.Value) {
 	t, took := c.w.t, c.w.Mono()-c.sent
 	r.reply = fmt.Sprintf("%.60s", strings.ReplaceAll(reply.String(), `"`, ""))
 	word, echoes := strings.CutPrefix(r.text, "echo ")
-	switch alone := len(r.batch) == 1; {
+	switch alone := len(r.batch) == 1 && len(c.line.callers) == 1; {
 	case echoes && string(reply.Text) != word:
 		t.Fatalf("a reply is out of its place: %s got %s", r.text, r.reply)
-	case alone && !r.write && !c.impatient && r.failed():
+	case alone && !r.write && !c.line.impatient && r.failed():
 		t.Fatalf("a lone read has failed: %s got %s after %v", r.text, r.reply, took)
 	case alone && r.write && took > writeHold+time.Second/2+longestPause:
 		t.Fatalf("a lone write has outlasted its hold: it got %s after %v", r.reply, took)
@@ -179,7 +232,9 @@ func (c *caller) judge(r *request, reply resp.Value) {
 // check compares one of a caller's lists with what it was told.
 func (c *caller) check(key string, landed []int) {
 	for i := 1; i < len(landed); i++ {
-		if landed[i] <= landed[i-1] {
+		if landed[i] == landed[i-1] {
+			c.w.t.Fatalf("a write has landed twice: %d on %s", landed[i], key)
+		} else if landed[i] < landed[i-1] {
 			c.w.t.Fatalf("a write has landed after a later one: %s has %d after %d", key, landed[i], landed[i-1])
 		}
 	}
@@ -201,11 +256,29 @@ func (c *caller) check(key string, landed []int) {
 	}
 }
 
+// checkCopies requires that each script has pushed once on both its lists, or on neither.
+func (c *caller) checkCopies(key string, landed, copies []int) {
+	byScript := slices.DeleteFunc(slices.Clone(landed), func(number int) bool { return !c.pushes[number-1].strays })
+	if slices.Sort(copies); !slices.Equal(byScript, copies) {
+		c.w.t.Fatalf("a script was not atomic: %s has %v, and its copy %v", key, byScript, copies)
+	}
+}
+
+// A crowd is a kind of callers.
+type crowd struct {
+	name string
+	// perLine is how many share a connection.
+	perLine int
+	varied  bool
+}
+
+var crowds = []crowd{{"plain", 1, false}, {"varied", 1, true}, {"shared", 2, true}}
+
 // simulate plays a seed, and returns a digest of all that the callers were told.
-func simulate(t *testing.T, seed uint64) (digest uint64) {
+func simulate(t *testing.T, seed uint64, kind crowd) (digest uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, seed, Options{Memory: budget.Gateway{Heap: 1 << 30, Connections: 2 << 20, Commands: 64 << 20}})
-		w.refusals = []float64{0, 0.01, 0.1}[w.random.IntN(3)]
+		w.refusals, w.losesSteps = []float64{0, 0.01, 0.1}[w.random.IntN(3)], kind.varied
 		for range w.random.IntN(10) {
 			w.after(w.upTo(10*time.Second), func() { w.awayUntil[w.random.IntN(shards)] = w.Mono() + w.upTo(8*time.Second) })
 		}
@@ -213,9 +286,17 @@ func simulate(t *testing.T, seed uint64) (digest uint64) {
 		ballast := int64(w.random.IntN(2)) * int64(w.shared.Memory.Commands) * 3 / 8
 		w.shared.held.Add(ballast)
 		callers := make([]*caller, 4)
+		var line *sharedLine
 		for i := range callers {
-			callers[i] = &caller{w: w, rounds: 20, keys: []string{fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)}}
-			callers[i].dial()
+			if i%kind.perLine == 0 {
+				line = &sharedLine{}
+			}
+			callers[i] = &caller{w: w, line: line, varied: kind.varied, rounds: 20, keys: []string{fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)}}
+			if line.callers = append(line.callers, callers[i]); line.socket == nil {
+				callers[i].dial()
+			} else {
+				callers[i].next()
+			}
 		}
 		if !w.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(callers, func(c *caller) bool { return c.rounds >= 0 }) }) {
 			t.Fatal("a command was never answered")
@@ -223,16 +304,20 @@ func simulate(t *testing.T, seed uint64) (digest uint64) {
 		w.shared.held.Add(-ballast)
 		w.finish()
 		hash, s := fnv.New64a(), w.dial()
+		read := func(key string) (landed []int) {
+			s.replies = nil
+			s.send("lrange " + key + " 0 -1")
+			w.runUntil(time.Minute, func() bool { return len(s.replies) > 0 })
+			for _, item := range s.replies[0].Items {
+				landed = append(landed, numberOf(item))
+			}
+			return landed
+		}
 		for _, c := range callers {
 			for _, key := range c.keys {
-				s.replies = nil
-				s.send("lrange " + key + " 0 -1")
-				w.runUntil(time.Minute, func() bool { return len(s.replies) > 0 })
-				var landed []int
-				for _, item := range s.replies[0].Items {
-					landed = append(landed, numberOf(item))
-				}
+				landed := read(key)
 				c.check(key, landed)
+				c.checkCopies(key, landed, read(undeclared(key)))
 			}
 			for _, p := range c.pushes {
 				fmt.Fprint(hash, p.reply)
@@ -245,17 +330,21 @@ func simulate(t *testing.T, seed uint64) (digest uint64) {
 
 func TestSimulation(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			simulate(t, seed)
-		})
+		for _, kind := range crowds {
+			t.Run(fmt.Sprint("seed ", seed, " ", kind.name), func(t *testing.T) {
+				t.Parallel()
+				simulate(t, seed, kind)
+			})
+		}
 	}
 }
 
 func TestASeedRepeats(t *testing.T) {
 	for seed := range uint64(5) {
-		if first := simulate(t, seed); simulate(t, seed) != first {
-			t.Errorf("seed %d went two ways", seed)
+		for _, kind := range crowds {
+			if first := simulate(t, seed, kind); simulate(t, seed, kind) != first {
+				t.Errorf("seed %d went two ways with %s callers", seed, kind.name)
+			}
 		}
 	}
 }

@@ -41,6 +41,8 @@ type world struct {
 	awayUntil [shards]time.Duration
 	// refusals is the share of calls that are turned away as by an overload.
 	refusals float64
+	// losesSteps lets the steps of transactions end as UNKNOWN too, and now and then has all shards stall under their tries.
+	losesSteps bool
 
 	// arrived has what other goroutines have left for this one.
 	mu      sync.Mutex
@@ -139,6 +141,9 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 func (w *world) Submit(calls ...router.Call) {
 	for _, call := range calls {
 		hold := map[bool]time.Duration{false: w.shared.Hold, true: w.shared.WriteHold}[call.Write]
+		if step := wire.DecodeStep(call.Body); w.losesSteps && step != nil && step.Kind == wire.Try && w.random.IntN(30) == 0 {
+			w.awayUntil = [shards]time.Duration(slices.Repeat([]time.Duration{w.Mono() + w.upTo(6*time.Second)}, shards))
+		}
 		w.submitted++
 		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + min(hold, cmp.Or(call.Within, hold))}
 		if w.calls = append(w.calls, f); call.Patience != router.Exempt && w.random.Float64() < w.refusals {
@@ -154,18 +159,26 @@ func (w *world) try(f *flight) {
 	fenced := slices.ContainsFunc(w.calls, func(g *flight) bool {
 		return g.givenUp && w.Map().ShardOf(g.Hashes().First) == w.Map().ShardOf(f.Hashes().First) && g.number < f.number
 	})
-	switch {
+	switch serves := w.Mono() >= w.awayUntil[w.Map().ShardOf(f.Hashes().First)]; {
 	case f.applied || !slices.Contains(w.calls, f):
-	case f.Patience == router.Exempt || (!fenced && w.Mono() >= w.awayUntil[w.Map().ShardOf(f.Hashes().First)]):
+	case f.Patience == router.Exempt && (serves || !w.losesSteps), serves && !fenced:
 		w.apply(f, nil)
 	case w.Mono() < f.expires:
 		w.after(min(5*ms+w.upTo(20*ms), f.expires-w.Mono()), func() { w.try(f) })
-	case f.Write && !fenced && !wire.IsStep(f.Body) && w.random.IntN(2) == 0:
+	case f.Write && !fenced && w.landsUnseen(f):
 		f.givenUp = true
 		w.apply(f, &router.Error{Outcome: router.ErrUnknown, Reason: "away", Blame: router.OnShard, Shard: w.Map().ShardOf(f.Hashes().First)})
 	default:
 		w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "away", Blame: router.OnShard, Shard: w.Map().ShardOf(f.Hashes().First)}})
 	}
+}
+
+// landsUnseen draws whether a write whose time is up takes effect. Of steps, tries mostly do, so that shards commit without their gateway.
+func (w *world) landsUnseen(f *flight) bool {
+	if step := wire.DecodeStep(f.Body); step != nil {
+		return w.losesSteps && (w.random.IntN(5) > 0) == (step.Kind == wire.Try)
+	}
+	return w.random.IntN(2) == 0
 }
 
 func (w *world) apply(f *flight, failure error) {
@@ -206,7 +219,7 @@ func (w *world) sent(word string) (n int) {
 
 // finish closes every connection, and checks that nothing is left of them.
 func (w *world) finish() {
-	w.awayUntil, w.refusals = [shards]time.Duration{}, 0
+	w.awayUntil, w.refusals, w.losesSteps = [shards]time.Duration{}, 0, false
 	for _, s := range w.socks {
 		s.close()
 		s.pauseReader(false)

@@ -1,0 +1,50 @@
+package conn
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+)
+
+// ask sends commands at once, and returns the reply to the last.
+func (s *socket) ask(commands ...string) string {
+	s.w.t.Helper()
+	s.replies = nil
+	if s.send(commands...); !s.w.runUntil(time.Minute, func() bool { return len(s.replies) == len(commands) }) {
+		s.w.t.Fatalf("%.80q got only %d replies", commands, len(s.replies))
+	}
+	return strings.ReplaceAll(s.replies[len(commands)-1].String(), `"`, "")
+}
+
+func TestAStrayedScriptWhoseOutcomeIsUnknownDoesNotRunAgain(t *testing.T) {
+	script := "eval " + strayingScript + " 1 a 1 b"
+	for _, name := range []string{"ordered", "unordered"} {
+		for _, commands := range [][]string{{script}, {"watch a", "multi", script, "exec"}} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				// The tries land and no recall does, and the gateway hears of neither.
+				w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+					step := wire.DecodeStep(call.Body)
+					if step == nil || step.ID.Number != 1 {
+						return apply()
+					} else if step.Kind == wire.Try {
+						apply()
+					}
+					return router.Result{Err: &router.Error{Outcome: router.ErrUnknown, Reason: "away"}}
+				}
+				s := w.dial()
+				s.ask("client setname " + name)
+				reply := s.ask(commands...)
+				w.run(5 * time.Second)
+				if a, b := s.ask("llen a"), s.ask("llen b"); !strings.HasPrefix(reply, "-UNKNOWN") || a != "1" || b != "1" {
+					t.Errorf("%s, %d commands: got %s, and the lists have %s and %s", name, len(commands), reply, a, b)
+				}
+				w.finish()
+			})
+		}
+	}
+}
