@@ -31,6 +31,8 @@ const Format6 Format = 6
 
 // Format7 is the first format that release 92107043 does not read. Whatever that release would
 // refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
+//
+//   - an exchange's place within one entry's keyspace events
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

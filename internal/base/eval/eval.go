@@ -56,11 +56,12 @@ type Pool interface {
 }
 
 // Evaluator gives requests their meaning. One goroutine may use it at a time.
+// No method panics, and each reports a failure in Call.Err.
 type Evaluator interface {
 	// Evaluate runs one request atomically and returns its reply, which the
 	// caller keeps. The body is untrusted, stays valid, and may be kept in rows.
-	// It must touch no row outside Span, and write none unless Writable. It must
-	// not panic, and may be called any number of times for one request.
+	// It must touch no row outside Span, and write none unless Writable.
+	// It may be called any number of times for one request.
 	Evaluate(c *Call, body []byte) (reply []byte)
 	// FindGarbage looks at about limit keys, fewer if they are large, and writes nothing.
 	// It lowers NextExpiry for each that is not garbage yet.
@@ -166,8 +167,13 @@ type Call struct {
 	Ready int
 	// Skipped counts the deleted rows that scans have stepped over.
 	Skipped int
-	// Panic describes a bug that failed the request, for the log.
+	// Err is why the call has failed, or else the first of its body's commands to fail. A client learns that from the reply.
+	// Work that the node does for itself has no such reader, and must not count as done.
+	Err error
+	// Panic describes a bug that is behind Err, for the log.
 	Panic string
+	// Partial means that only the start of the Parcel has been taken, so it must be brought again.
+	Partial bool
 
 	Effects
 }
@@ -189,7 +195,7 @@ func (c *Call) Block(row []byte) {
 type Prepared struct {
 	// Locks are the rows that must stay as they are until it ends.
 	Locks [][]byte
-	// Commit is a body that makes its changes and cannot fail, or nil if there are none.
+	// Commit is a body that makes its changes and is held to no limit, or nil if there are none.
 	Commit []byte
 }
 

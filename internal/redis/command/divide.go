@@ -19,6 +19,7 @@ const dividedBytes, dividedRowBytes, copiedRowBytes = 512 << 10, 128, 1 << 10
 // Divide implements eval.Evaluator.
 func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
 	v := divider{x: e.begin(c), Division: d}
+	defer survive(v.x, &c.Err)
 	for _, key := range step.Changed {
 		if bytes.Compare(key, d.From) >= 0 || (!v.upper(key) && !v.namesUpper(key)) {
 			continue

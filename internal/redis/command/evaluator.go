@@ -66,6 +66,8 @@ type request struct {
 	held int
 	// refused is the limit that the request has passed. Undoing a command does not clear it.
 	refused error
+	// admitted means that it finishes what has been confirmed already, so that no limit may refuse it.
+	admitted bool
 	// spills counts the collections that this request moved into rows of their own.
 	spills uint32
 	// draws rises with each random source. Where it starts, and salt, set this evaluator's apart from all others.
@@ -93,7 +95,7 @@ type request struct {
 func (e *Evaluator) begin(c *eval.Call) *request {
 	x := &e.x
 	x.Call, x.out, x.work, x.held, x.spills, x.refused, x.sharing = c, x.out[:0], 0, 0, 0, nil, nil
-	x.counter, x.keyChanges = max(c.Lane, eval.Light), nil
+	x.counter, x.keyChanges, x.admitted = max(c.Lane, eval.Light), nil, false
 	x.nodes.recall(0)
 	return x
 }
@@ -104,7 +106,7 @@ func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
 	start := x.mark()
 	if err := x.runBody(body); err != nil {
 		x.undo(start)
-		x.Prepared = nil
+		x.Prepared, x.Err = nil, err
 		x.out = resp.AppendError(x.out, err)
 	}
 	reply := x.out
@@ -121,12 +123,15 @@ func (e *Evaluator) Evaluate(c *eval.Call, body []byte) []byte {
 	return bytes.Clone(reply)
 }
 
+// survive, if deferred, turns a panic into an error. Otherwise one bad row would end each leader of its shard in turn.
+func survive(x *request, err *error) {
+	if cause := recover(); cause != nil {
+		x.Panic, x.scripts, *err = fmt.Sprintf("%v\n%s", cause, debug.Stack()), nil, errPanic
+	}
+}
+
 func (x *request) runBody(body []byte) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			x.Panic, x.scripts, err = fmt.Sprintf("%v\n%s", cause, debug.Stack()), nil, errPanic
-		}
-	}()
+	defer survive(x, &err)
 	if len(body) <= HeaderLen {
 		return errMalformed
 	}
@@ -147,7 +152,7 @@ func (x *request) runBody(body []byte) (err error) {
 		}
 		before := x.mark()
 		x.db, x.instant = 0, 0
-		x.answer(lookup(x.args[0]), x.args)
+		failure := try(x, lookup(x.args[0]), x.args)
 		if x.Unfinished {
 			return errDeferred
 		}
@@ -157,6 +162,7 @@ func (x *request) runBody(body []byte) (err error) {
 		if err := x.overLimit(); err != nil {
 			return err
 		}
+		x.Err = cmp.Or(x.Err, failure)
 	}
 	return nil
 }
@@ -173,15 +179,20 @@ func (x *request) stopsPrefix(before mark) bool {
 	return x.work > prefixWork
 }
 
-// answer appends a command's reply. One that fails changes nothing.
-func (x *request) answer(spec *Spec, args Args) {
+// answer is try for a command whose failure concerns only the reader of its reply.
+func (x *request) answer(spec *Spec, args Args) { _ = try(x, spec, args) }
+
+// try appends a command's reply. One that fails changes nothing, and its error is returned too.
+func try(x *request, spec *Spec, args Args) error {
 	before, held, lent := x.mark(), x.held, x.nodes.lent
-	if err := x.run(spec, args); err != nil {
+	err := x.run(spec, args)
+	if err != nil {
 		x.undo(before)
 		x.out = resp.AppendError(x.out, err)
 	}
 	x.held = held
 	x.nodes.recall(lent)
+	return err
 }
 
 func (x *request) run(spec *Spec, args Args) error {
@@ -250,11 +261,13 @@ func (x *request) memory() int { return x.held + len(x.out) + x.Tx.Memory() }
 // overLimit says which limit on a whole request has been passed.
 func (x *request) overLimit() error {
 	switch {
-	case x.refused != nil:
+	case x.refused != nil || x.admitted:
 	case len(x.out) > MaxReplyBytes || (x.sharing != nil && x.sharing.overLimit(x.out)):
 		x.refused = ErrReplySize
 	case x.work > maxWork || len(x.Tx.Changes()) > maxChanges || x.Tx.Size() > eval.MaxChangeBytes:
 		x.refused = errWork
+	case x.sharing != nil && (len(x.sharing.heads) > maxLocks || x.sharing.headBytes > maxLockBytes):
+		x.refused = errLocks
 	case x.memory() > maxMemory:
 		x.refused = errMemory
 	}

@@ -2,14 +2,10 @@ package command
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 )
 
@@ -38,9 +34,6 @@ const (
 	// allEvents is the letter A.
 	allEvents = newKeyEvents - 1
 )
-
-// parcelMemory is how long an exchange remembers which of a shard's events it has had.
-const parcelMemory = time.Hour
 
 // ParseEventKinds reads the setting.
 func ParseEventKinds(letters []byte) (kinds EventKinds, err error) {
@@ -115,36 +108,4 @@ func setEventKinds(x *request, args Args) error {
 // isEventChannel reports whether events may be published on a channel. They come through any exchange.
 func isEventChannel(name string) bool {
 	return strings.HasPrefix(name, "__keyspace@") || strings.HasPrefix(name, "__keyevent@")
-}
-
-// publishEvents is "_events exchange", which takes the call's Parcel.
-func publishEvents(x *request, args Args) error {
-	if x.Parcel == nil {
-		return errMalformed
-	}
-	e := openExchange(x, cluster.Hash(args[1]))
-	had := e.load(binary.BigEndian.AppendUint32([]byte{ofSource}, uint32(x.Parcel.From))...)
-	r := codec.NewReader(had.payload)
-	term, index := r.Uint(), r.Uint()
-	for _, entry := range x.Parcel.Entries {
-		if cmp.Or(cmp.Compare(entry.Term, term), cmp.Compare(entry.Index, index)) <= 0 {
-			continue
-		}
-		term, index = entry.Term, entry.Index
-		for r := codec.NewReader(entry.Events); r.More() && x.exceeded() == nil; {
-			kinds, db, name, key := EventKinds(r.Uint())*byKey, r.Uint(), r.Bytes(), r.Bytes()
-			if x.work++; kinds&byKey != 0 {
-				e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name})
-			}
-			if kinds&byEvent != 0 {
-				e.publish(Message{Channel: fmt.Appendf(nil, "__keyevent@%d__:%s", db, name), Payload: key})
-			}
-		}
-	}
-	if err := e.commit(); err != nil {
-		return err
-	}
-	had.kind, had.payload = stringKind, codec.AppendUints(nil, term, index)
-	x.saveUntil(&had, x.Now.Add(parcelMemory))
-	return x.ok()
 }

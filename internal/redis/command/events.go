@@ -73,9 +73,22 @@ func (e events) stage(h *head, value []byte) {
 	x.addBytes(0)
 }
 
+func isStagedEvent(c rows.Change) bool {
+	h := parseHead(c.Key)
+	return h.class == stagedRows && bytes.HasPrefix(h.name, []byte{ofEvent})
+}
+
+// unstagedGrowth returns the most by which a change grows when it is committed. An alarm then gets its name and a record.
+func unstagedGrowth(c rows.Change) int {
+	if due, _ := binary.Uvarint(c.Value); due == 0 || !isStagedEvent(c) {
+		return 0
+	}
+	return alarmKeyOffset + binary.MaxVarintLen64
+}
+
 // unstage reports whether a change that is being committed is one of those, and if so carries it out.
 func (e events) unstage(c rows.Change) bool {
-	if h := parseHead(c.Key); h.class != stagedRows || !bytes.HasPrefix(h.name, []byte{ofEvent}) {
+	if !isStagedEvent(c) {
 		return false
 	}
 	x := e.x

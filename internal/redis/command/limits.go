@@ -37,6 +37,9 @@ const (
 	// step of its event loop, which must end well before its peers would take it for silent. It has
 	// room for two rows for each of MaxArgs, as when fields that expire are deleted.
 	maxChanges = 150_000
+	// maxLocks and maxLockBytes bound the keys that a transaction across shards uses in one of them, since every replica keeps
+	// their names until it ends. They have room for all that a request can name.
+	maxLocks, maxLockBytes = maxChanges, MaxRequestBytes + 1<<20
 	// maxMemory bounds about what one request holds at once: its reply, its changes, and what it has gathered.
 	maxMemory = 64 << 20
 	// sliceBytes is what one more []byte takes in a slice that grows.
@@ -68,6 +71,7 @@ var (
 	errValueSize      = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
 	errCollectionSize = errPastLimits(MaxMembers, MaxCollectionBytes)
 	errWork           = Errorf("the request exceeds the limit of %d rows touched, or of %d rows or %d bytes written", maxWork, maxChanges, eval.MaxChangeBytes)
+	errLocks          = Errorf("a transaction across shards exceeds the limit of %d keys, or %d bytes of their names, in one shard", maxLocks, maxLockBytes)
 	errMemory         = Errorf("the request exceeds the limit of %d bytes of memory", maxMemory)
 )
 

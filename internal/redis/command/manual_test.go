@@ -34,7 +34,7 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | Hash, set, sorted set or list | %d members and %d MiB, of which a sorted set's names count twice |
 | Stream | As many entries and bytes, and one entry as large as a string. Its groups may take it to twice the bytes, and to four times the members, where a pending entry counts as two |
 | Command or transaction | %d words and %d MiB |
-| Shards of a command or transaction | No limit |
+| Shards of a command or transaction | No limit. If there are several, it may use %d keys in each, with %d MiB of names |
 | Rows that a script, or a command that moves or combines values, reads across shards, and again those that it writes | %d MiB |
 | Reply | %d MiB |
 | Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes), %d rows and %d MiB written, and %d MiB of memory |
@@ -51,7 +51,7 @@ a trim or a removal by range. Each change that a transaction or script makes to 
 
 func manual() string {
 	page := fmt.Sprintf(strings.ReplaceAll(preface, "~", "`"), MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
-		MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
+		maxLocks, maxLockBytes>>20, MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
 		"stream": "Streams", "geo": "Places",

@@ -35,7 +35,7 @@ func require(x *request, args Args) error {
 	}
 	for row, version := range Versions(args[1]).rows {
 		if x.Writable {
-			x.sharing.heads[string(row)] = version
+			x.sharing.use(row, version)
 		}
 	}
 	return nil

@@ -84,8 +84,9 @@ var shareRan = resp.AppendArray(nil, 0)
 // sharing is the state of a request that runs a Share.
 type sharing struct {
 	replyLimit int
-	// heads has the version of each key's row as it was first read.
-	heads map[string]uint64
+	// heads has the version of each key's row as it was first read, and headBytes sums those rows' keys.
+	heads     map[string]uint64
+	headBytes int
 	// fetched means that rows have been handed out, and staged is the changes that came back.
 	fetched bool
 	staged  []byte
@@ -100,7 +101,15 @@ func (s *sharing) overLimit(reply []byte) bool { return s.replyLimit != 0 && len
 // note takes in a key's row that was just read. The value is nil if there is none.
 func (s *sharing) note(row, value []byte) {
 	if _, known := s.heads[string(row)]; !known && s.image == nil {
-		s.heads[string(row)] = versionOf(value)
+		s.use(row, versionOf(value))
+	}
+}
+
+// use has a row locked or checked.
+func (s *sharing) use(row []byte, version uint64) {
+	before := len(s.heads)
+	if s.heads[string(row)] = version; len(s.heads) > before {
+		s.headBytes += len(row)
 	}
 }
 

@@ -17,7 +17,7 @@ type staged struct {
 	changes   []rows.Change
 }
 
-// Staged changes leave this much of a request's limits, so that applying them cannot pass one.
+// Staged changes leave this much of a request's limits for the rows of counts.
 const stagedSpareRows, stagedSpareBytes = 2 * Databases, 8 << 10
 
 // add takes in the last change to a row, given what a key's own row held before.
@@ -49,11 +49,11 @@ func isHead(row []byte) bool {
 }
 
 func (s *staged) encode() ([]byte, error) {
-	size := 0
+	size, growth := 0, 0
 	for _, c := range s.changes {
-		size += c.Size()
+		size, growth = size+c.Size(), growth+unstagedGrowth(c)
 	}
-	if len(s.changes) > maxChanges-stagedSpareRows || size > eval.MaxChangeBytes-stagedSpareBytes {
+	if len(s.changes) > maxChanges-stagedSpareRows || size+growth > eval.MaxChangeBytes-stagedSpareBytes {
 		return nil, errWork
 	}
 	b := make([]byte, 0, 64+size+6*len(s.changes))
@@ -148,8 +148,9 @@ func (x *request) stage(args Args) error {
 	return x.ok()
 }
 
-// applyChanges is "_apply changes", which commits them.
+// applyChanges is "_apply changes", which commits them. They were held to the limits when they were staged.
 func applyChanges(x *request, args Args) error {
+	x.admitted = true
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil {
 		return err

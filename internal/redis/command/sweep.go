@@ -101,6 +101,7 @@ func (h *head) gone() bool { return !h.exists() && h.expiry == 0 }
 // FindGarbage implements eval.Evaluator.
 func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) (f eval.Findings) {
 	x := e.begin(c)
+	defer survive(x, &c.Err)
 	if s.Alarms != 0 {
 		return findAlarmed(x, s, limit)
 	}
@@ -137,6 +138,7 @@ func (x *request) sharedWith(h *head) []byte {
 // RemoveGarbage implements eval.Evaluator. What it has begun comes last in what is left.
 func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
 	s := sweeper{x: e.begin(c), limit: limit, members: sweptMembers}
+	defer survive(s.x, &c.Err)
 	s.x.counter = eval.Light // whose row the garbage names
 	for len(all) > 0 && s.room() > 0 && s.members > 0 {
 		g := all[0]

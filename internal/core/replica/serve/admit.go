@@ -3,6 +3,7 @@ package serve
 import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // cost is what a write takes. Until it has been evaluated, its body stands in for that.
@@ -17,11 +18,11 @@ type cost struct {
 func estimate(q *request) cost { return cost{logged: q.size(), added: q.Offer} }
 
 func costOf(call *eval.Call, reply []byte) cost {
-	kept := len(reply)
-	if call.Prepared != nil {
-		kept = len(call.Prepared.Commit)
+	logged, kept := len(reply), len(reply)
+	if p := call.Prepared; p != nil {
+		logged, kept = txns.LoggedBytes(p.Locks, p.Commit), txns.HeldBytes(p.Locks, p.Commit)
 	}
-	return cost{logged: call.Tx.Size() + kept, added: int(call.AddedBytes), kept: kept, effects: &call.Effects}
+	return cost{logged: call.Tx.Size() + logged, added: int(call.AddedBytes), kept: kept, effects: &call.Effects}
 }
 
 // verdict is what becomes of a write, for what it costs.

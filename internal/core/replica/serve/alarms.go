@@ -64,6 +64,10 @@ func (t *alarmTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 // finish goes past the alarms that it has found. They stay in the sweep's hands until they are removed.
 func (t *alarmTask) finish(call *eval.Call) {
 	s := t.sweep
+	if s.leader.shard.failed(call, "looking for expired keys") {
+		t.fail()
+		return
+	}
 	if s.alarms.note(call.Alarm, t.found.Next); call.Alarm == 0 || call.Alarm > call.Now {
 		s.alarms.rested = s.leader.front.now + LazyInterval
 	}

@@ -158,7 +158,9 @@ func (s *Shard) DivideNow() *entry.Division {
 		s.prepareCall(call, s.ledger, 0)
 		call.Locks = nil
 		call.Tx.Begin(rows.Overlay{Top: written, Base: s.AppliedOver(stored)})
-		s.front.Evaluator.Divide(call, &d, eval.DivisionStep{Last: last})
+		if s.front.Evaluator.Divide(call, &d, eval.DivisionStep{Last: last}); call.Err != nil {
+			panic(call.Panic) // the replica is closed, and only a restart brings it back as it was
+		}
 		if changes = entry.AppendTotals(changes, &call.Effects); !last {
 			continue
 		}
@@ -209,7 +211,7 @@ func (t *divisionTask) evaluate(e eval.Evaluator, call *eval.Call) {
 func (t *divisionTask) finish(call *eval.Call) {
 	d, l := t.dividing, t.dividing.leader
 	copies := len(call.Tx.Changes()) > 0 && !t.Last
-	if t.err != nil || d.stage == overdue || !l.office.MaySplit() || (copies && l.admit(nil, cost{logged: call.Tx.Size()}) != admitted) {
+	if t.err != nil || l.shard.failed(call, "splitting") || d.stage == overdue || !l.office.MaySplit() || (copies && l.admit(nil, cost{logged: call.Tx.Size()}) != admitted) {
 		d.giveUp()
 		return
 	}

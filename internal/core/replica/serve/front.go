@@ -52,6 +52,8 @@ type Front struct {
 	// exchanges has, by their hashes, where their events were last taken.
 	exchanges map[uint64]exchange
 	nextSweep time.Duration
+	// nextFailureLog is when a failed duty may next be reported.
+	nextFailureLog time.Duration
 	// sweepTurns has the earliest time for the next step at each pace.
 	sweepTurns [paces]time.Duration
 

@@ -4,6 +4,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // remembered returns the bytes of the replies that the replicas keep for writes that may be sent again,
@@ -34,7 +35,7 @@ func (f *Front) stagedFor(step *wire.Step) (bytes int) {
 			txn = l.tip.Txns.Get(step.ID)
 		}
 		if txn != nil {
-			bytes += len(txn.Body)
+			bytes += txns.HeldBytes(txn.Locks, txn.Body)
 		}
 	}
 	return bytes

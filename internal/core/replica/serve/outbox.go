@@ -213,9 +213,13 @@ func (w *forwarding) take(d *wire.Delivery) {
 	}
 }
 
-// answerParcel sends the receipt for one that is saved. A refusal is dropped.
+// answerParcel sends the receipt for one that is saved to its end, or has its next step taken. A refusal is dropped.
 func (f *Front) answerParcel(q *request, reply *wire.Reply) {
-	if d := q.delivery; reply.Status == wire.OK && len(d.Parcel.Entries) > 0 {
+	switch d := q.delivery; {
+	case reply.Status != wire.OK || len(d.Parcel.Entries) == 0:
+	case !q.delivered:
+		f.errands = append(f.errands, wire.Errand{To: q.Shard, Delivery: d})
+	default:
 		f.errands = append(f.errands, wire.Errand{To: d.Shard, Via: d.Sender, Delivery: &wire.Delivery{
 			Sender: f.Roster.Self().Contact(), Shard: q.Shard, Exchange: d.Exchange, Received: d.Parcel.Entries[len(d.Parcel.Entries)-1].Index,
 		}})

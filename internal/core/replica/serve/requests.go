@@ -36,8 +36,9 @@ type request struct {
 	sweeps, first bool
 	// step is set if the body is a step of a transaction. With no session, it came as an errand.
 	step *wire.Step
-	// delivery is set if it is the write that takes another shard's events.
-	delivery *wire.Delivery
+	// delivery is set if it is the write that takes another shard's events. Delivered means that it has taken the last of them.
+	delivery  *wire.Delivery
+	delivered bool
 	// riders came with the step. Ridden means that they have been taken, and rides that this is one.
 	riders        []wire.Step
 	ridden, rides bool

@@ -100,7 +100,7 @@ func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 			l.queueOrYield(q, row, q.step.Alone)
 			return
 		}
-		q.written = len(call.Prepared.Commit)
+		q.written = txns.LoggedBytes(call.Prepared.Locks, call.Prepared.Commit)
 	}
 	if !l.takesBack(q, call, reply) {
 		l.openBatch(call.Now)

@@ -117,7 +117,7 @@ func (t *searchTask) evaluate(e eval.Evaluator, call *eval.Call) {
 
 func (t *searchTask) finish(call *eval.Call) {
 	l, s := t.sweep.leader, t.sweep
-	if !l.mayWrite() {
+	if !l.mayWrite() || l.shard.failed(call, "looking for garbage") {
 		s.dropStep()
 		return
 	}
@@ -203,7 +203,7 @@ func (t *removalTask) evaluate(e eval.Evaluator, call *eval.Call) {
 
 func (t *removalTask) finish(call *eval.Call) {
 	l, s := t.sweep.leader, t.sweep
-	if l.conflict(t.since, &t.written) != nil || !l.mayWrite() {
+	if l.conflict(t.since, &t.written) != nil || !l.mayWrite() || l.shard.failed(call, "removing garbage") {
 		t.cancel()
 		return
 	}

@@ -168,13 +168,18 @@ func (l *Leader) finishWrite(q *request, call *eval.Call, reply []byte) {
 		l.offloadWrite(q, eval.Light, row)
 		return
 	}
+	if duty := q.duty(); duty != "" && l.shard.failed(call, duty) {
+		call.Tx.Rollback(0)
+		l.shard.refuse(q, wire.Busy)
+		return
+	}
 	l.shard.logPanic(call)
 	if q.step != nil {
 		l.finishStep(q, call, reply)
 	} else if !l.takesBack(q, call, reply) {
 		l.addChanges(call)
 		l.lookouts.note(&call.Tx)
-		q.written = call.Tx.Size()
+		q.written, q.delivered = call.Tx.Size(), !call.Partial
 		l.recordReply(q, reply, reply)
 	}
 }
@@ -235,12 +240,6 @@ func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
 func (f *Front) inlineCall() *eval.Call {
 	f.call = eval.Call{Tx: f.call.Tx}
 	return &f.call
-}
-
-func (s *Shard) logPanic(call *eval.Call) {
-	if call.Panic != "" {
-		s.front.Log.Error("a request failed on a bug", "shard", s.id, "panic", call.Panic)
-	}
 }
 
 func (l *Leader) gatheredRows() *rows.Layer {

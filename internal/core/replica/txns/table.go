@@ -37,12 +37,20 @@ func (t *Txn) Is(kind wire.StepKind) bool { return t != nil && t.Kind == kind }
 // Decided reports whether the transaction, which may be nil, is the home's record.
 func (t *Txn) Decided() bool { return t.Is(wire.Decide) }
 
-func (t *Txn) memory() int {
-	size := txnOverhead + len(t.Body) + 4*len(t.Shards)
-	for _, row := range t.Locks {
-		size += lockOverhead + len(row)
+func (t *Txn) memory() int { return txnOverhead + 4*len(t.Shards) + HeldBytes(t.Locks, t.Body) }
+
+// LoggedBytes returns about what a transaction's locks and its commit take in the log.
+func LoggedBytes(locks [][]byte, commit []byte) int {
+	size := len(commit)
+	for _, row := range locks {
+		size += len(row)
 	}
 	return size
+}
+
+// HeldBytes returns what they take in each replica's memory.
+func HeldBytes(locks [][]byte, commit []byte) int {
+	return LoggedBytes(locks, commit) + lockOverhead*len(locks)
 }
 
 // Table is one shard's open transactions. A nil *Table reads as empty.
