@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -106,7 +107,7 @@ func (c *importCommand) runLive(ctx context.Context) error {
 }
 
 func printVerdict(v follow.Verdict) {
-	fmt.Printf("Compared %s keys, and none differs.\n", humanize.Comma(int64(v.Keys)))
+	fmt.Printf("Compared %s keys of %s, and none differs.\n", humanize.Comma(int64(v.Keys)), strings.Join(v.Masters, ", "))
 	if v.Busy > 0 {
 		fmt.Printf("%d were written during every look. A cut-over compares those once writes have stopped.\n", v.Busy)
 	}

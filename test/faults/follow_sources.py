@@ -49,7 +49,9 @@ def lossy_failover():
     old.kill()
     writer.stop()
     writer = Writer(new)
-    follower.start().catch_up()
+    follower.start().expect_end(1, "nothing shows that")
+    follower = Follower(fleet, "--follow", new.url).start()
+    follower.catch_up()
     follower.cut_over()
     writer.stop()
     return f"{expect_same(fleet, [new])} keys match"

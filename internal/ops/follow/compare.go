@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ var ErrNotFollowing = errors.New("the cluster follows nothing")
 
 // Verdict is what a comparison has found.
 type Verdict struct {
+	// Masters are the addresses of the servers that were compared.
+	Masters []string
 	// Keys counts those that the source listed. Rough ones were too large to compare by more than type, length and expiry.
 	Keys, Rough int
 	// Busy ones were written during every look.
@@ -80,15 +83,15 @@ func newComparison(ctx context.Context, from Source, to *Target) (c *comparison,
 		return nil, err
 	} else if c.pact.Stage != command.Following || len(c.plan.Parts) == 0 {
 		return nil, ErrNotFollowing
-	} else if err := from.checkIs(ctx, c.plan.Parts); err != nil {
-		return nil, err
 	}
 	for i, p := range c.plan.Parts {
-		f, err := from.find(ctx, &p)
+		f, err := from.find(ctx, &p, false)
 		if err != nil {
 			return nil, err
+		} else if err := cmp.Or(f.checkNamed(from.Addrs), f.checkAlone()); err != nil {
+			return nil, err
 		}
-		c.families = append(c.families, f)
+		c.families, c.Masters = append(c.families, f), append(c.Masters, f.master.addr)
 		for slot, slots := 0, slotSet(p.Slots); slot < command.RedisSlots; slot++ {
 			if slots.Has(slot) {
 				c.partOf[slot] = uint16(i)

@@ -54,7 +54,7 @@ func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (
 	c, err := newComparison(session, from, to)
 	if err == nil && writesStopped {
 		if err = c.checkQuiet(session); err == nil {
-			return o, to.takeOver(ctx, c.pact)
+			return Outcome{Verdict: c.Verdict}, to.takeOver(ctx, c.pact)
 		}
 	}
 	if err != nil {
@@ -83,7 +83,7 @@ func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (
 // checkFenced returns an error unless every master refuses writes.
 func (s *Source) checkFenced(ctx context.Context, parts []Part) error {
 	for _, p := range parts {
-		servers, err := s.find(ctx, &p)
+		servers, err := s.find(ctx, &p, false)
 		if err != nil {
 			return err
 		}
@@ -185,16 +185,16 @@ func (f *fence) survey(ctx context.Context, c *comparison) error {
 	}
 	f.posts = nil
 	for i, p := range now.Parts {
-		servers, err := f.from.find(ctx, &p)
+		servers, err := f.from.find(ctx, &p, false)
 		if err != nil {
 			return err
 		} else if i >= len(c.families) || servers.master.process != c.families[i].master.process {
 			return fmt.Errorf("%s has become a master meanwhile", servers.master.addr)
+		} else if err := servers.checkAlone(); err != nil {
+			return err
 		}
-		for _, s := range append([]*server{servers.master}, servers.others...) {
-			if s.master && s.former == servers.master.history {
-				return fmt.Errorf("both %s and its former replica %s are masters: stop the one that clients do not use", servers.master.addr, s.addr)
-			} else if s.history != servers.master.history || slices.ContainsFunc(f.posts, func(p post) bool { return p.process == s.process }) {
+		for _, s := range servers.servers {
+			if s.history != servers.master.history || slices.ContainsFunc(f.posts, func(p post) bool { return p.process == s.process }) {
 				continue
 			}
 			was, err := s.setting(fenceSetting)

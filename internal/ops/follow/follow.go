@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type Part struct {
 	Slots string
 	// Addrs are its latest master, and then other servers that it has had.
 	Addrs []string
+	// Heirs were that master's replicas when it was last seen. One that had left it by then may have been put to another use.
+	Heirs []string
 	// History is that master's replication id.
 	History string
 	// Copied means that every shard has all up to the Checkpoint. With events, its Offset is the master's time.
@@ -56,7 +59,12 @@ func (p *Part) meet(master string, replicas []string) {
 			addrs = append(addrs, addr)
 		}
 	}
-	p.Addrs = addrs
+	p.Addrs, p.Heirs = addrs, replicas
+}
+
+func (p *Part) firstSlot() int {
+	first, _, _ := strings.Cut(strings.Fields(p.Slots)[0], "-")
+	return int(number(first))
 }
 
 // Follower copies a source, and keeps up with it.
@@ -113,7 +121,8 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 		if p.Parts, err = f.From.parts(ctx); err != nil {
 			return nil, err
 		}
-	} else if err := f.From.checkIs(ctx, p.Parts); err != nil {
+	}
+	if err := f.From.checkIs(ctx, p.Parts); err != nil {
 		return nil, err
 	}
 	pact, positions, err := f.To.shut(ctx, pact, len(p.Parts))

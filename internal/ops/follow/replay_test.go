@@ -249,7 +249,7 @@ func fakeMaster(t *testing.T, setting string) Source {
 			for v, _, err := readValue(in, 1); err == nil; v, _, err = readValue(in, 1) {
 				reply := resp.AppendCommand(nil, fenceSetting, setting)
 				if command.Is(v.Items[0].Text, "info") {
-					reply = resp.AppendBulk(nil, "redis_version:7\nrole:master\nmaster_replid:"+addr)
+					reply = resp.AppendBulk(nil, "redis_version:7\nrole:master\nmaster_replid:"+addr+"\nrun_id:"+addr)
 				}
 				_, _ = c.Write(reply)
 			}

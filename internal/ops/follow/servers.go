@@ -13,7 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// This file finds a source's masters.
+// This file reads what a source's servers say of themselves.
 
 const (
 	// allSlots are those of a source that is no cluster.
@@ -34,17 +34,22 @@ type standing struct {
 	offset, shared  int64
 	// micros is its time, and changes counts its clients' writes since it last saved.
 	micros, changes int64
-	// peers are its replicas, or its master.
-	peers []string
-	// owners are the masters with slots that it knows of, and own is itself, if it is one.
-	owners []owner
-	own    owner
+	// upstream is a replica's master.
+	upstream string
+	replicas []string
+	// nodes are the servers of its cluster, and own is itself. Outside a cluster it is the only one.
+	clustered bool
+	nodes     []node
+	own       node
+	// moving is an ErrSlotMoved if it has an open slot.
+	moving error
 }
 
-// owner is a line of CLUSTER NODES.
-type owner struct {
+// node is a line of CLUSTER NODES.
+type node struct {
 	addr, slots string
-	epoch       int64
+	// failed means that the cluster has agreed that it is down.
+	failed bool
 }
 
 func number(text string) int64 {
@@ -64,46 +69,56 @@ func (c *conn) standing() (s standing, err error) {
 		micros: number(f["server_time_usec"]), changes: number(f["rdb_changes_since_last_save"]),
 	}
 	if !s.master {
-		s.peers = []string{net.JoinHostPort(f["master_host"], f["master_port"])}
+		s.upstream = net.JoinHostPort(f["master_host"], f["master_port"])
 	}
-	for i := 0; s.master && f["slave"+strconv.Itoa(i)] != ""; i++ {
+	for i := 0; f["slave"+strconv.Itoa(i)] != ""; i++ {
 		var ip, port string
 		if n, _ := fmt.Sscanf(strings.ReplaceAll(f["slave"+strconv.Itoa(i)], ",", " "), "ip=%s port=%s", &ip, &port); n == 2 && port != "0" {
-			s.peers = append(s.peers, net.JoinHostPort(ip, port))
+			s.replicas = append(s.replicas, net.JoinHostPort(ip, port))
 		}
 	}
-	if f["cluster_enabled"] != "1" {
-		s.own = owner{addr: c.addr, slots: allSlots}
-		s.owners = []owner{s.own}
+	if s.clustered = f["cluster_enabled"] == "1"; !s.clustered {
+		s.own = node{addr: c.addr, slots: allSlots}
+		s.nodes = []node{s.own}
 		return s, nil
 	}
 	nodes, err := c.do("CLUSTER", "NODES")
-	if err == nil {
-		err = s.readNodes(c.addr, string(nodes.Text))
-	}
+	s.readNodes(c.addr, string(nodes.Text))
 	return s, err
 }
 
-func (s *standing) readNodes(self, text string) error {
+func (s *standing) readNodes(self, text string) {
 	for line := range strings.Lines(text) {
+		line, open, isOpen := strings.Cut(line, " [")
 		words := strings.Fields(line)
-		if len(words) <= 8 {
+		if len(words) < 8 || strings.Contains(words[2], "handshake") {
 			continue
 		}
+		if slot, _, _ := strings.Cut(open, "-"); isOpen {
+			s.moving = fmt.Errorf("%w: slot %s is moving to or from %s", ErrSlotMoved, slot, self)
+		}
 		addr, _, _ := strings.Cut(words[1], "@")
-		colon := strings.LastIndexByte(addr, ':')
-		o := owner{net.JoinHostPort(addr[:max(colon, 0)], addr[colon+1:]), strings.Join(words[8:], " "), number(words[6])}
-		if _, moving, is := strings.Cut(o.slots, "["); is {
-			slot, _, _ := strings.Cut(moving, "-")
-			return fmt.Errorf("%w: slot %s is moving to or from %s", ErrSlotMoved, slot, self)
+		colon, flags := strings.LastIndexByte(addr, ':'), strings.Split(words[2], ",")
+		n := node{net.JoinHostPort(addr[:max(colon, 0)], addr[colon+1:]), strings.Join(words[8:], " "), slices.Contains(flags, "fail") || slices.Contains(flags, "noaddr")}
+		if slices.Contains(flags, "myself") {
+			n.addr = self
+			s.own = n
 		}
-		if strings.Contains(words[2], "myself") {
-			o.addr = self
-			s.own = o
-		}
-		s.owners = append(s.owners, o)
+		s.nodes = append(s.nodes, n)
 	}
-	return nil
+}
+
+// masterOf returns the address of the server that this one takes for a slot's master, if there is one.
+func (s *standing) masterOf(slot int) string {
+	if !s.clustered && !s.master {
+		return s.upstream
+	}
+	for _, n := range s.nodes {
+		if slotSet(n.slots).Has(slot) {
+			return n.addr
+		}
+	}
+	return ""
 }
 
 // slotSet reads slots as CLUSTER NODES spells them.
@@ -123,7 +138,7 @@ func (s *standing) serves(slots string) error {
 	if !s.master || s.own.slots == "" {
 		return fmt.Errorf("%w: its master has become a replica", errLink)
 	} else if s.own.slots == slots {
-		return nil
+		return s.moving
 	}
 	return movedBetween(slots, s.own.slots)
 }
@@ -169,123 +184,13 @@ func (s *Source) parts(ctx context.Context) (parts []Part, err error) {
 	}
 	defer first.close()
 	var all []string
-	for _, o := range first.owners {
-		parts, all = append(parts, Part{Slots: o.slots, Addrs: []string{o.addr}}), append(all, o.slots)
+	for _, n := range first.nodes {
+		if n.slots != "" {
+			parts, all = append(parts, Part{Slots: n.slots, Addrs: []string{n.addr}}), append(all, n.slots)
+		}
 	}
 	if *slotSet(strings.Join(all, " ")) != *slotSet(allSlots) || len(parts) > command.MaxParts {
 		return nil, fmt.Errorf("the source must have a master for every slot, and at most %d", command.MaxParts)
 	}
 	return parts, nil
-}
-
-// checkIs returns an error if the operator has named another source than that of a plan, which has addresses of its own.
-func (s *Source) checkIs(ctx context.Context, parts []Part) error {
-	var failure error
-	for _, addr := range s.Addrs {
-		if slices.ContainsFunc(parts, func(p Part) bool { return p.had(addr) }) {
-			return nil
-		}
-		named, err := s.visit(ctx, addr)
-		if err != nil {
-			failure = cmp.Or(failure, err)
-			continue
-		}
-		if named.close(); slices.ContainsFunc(parts, named.belongsTo) {
-			return nil
-		}
-		failure = fmt.Errorf("the cluster follows %s, and %s is no part of that source: name the first, or start the follower with --afresh to replace its keys", parts[0].Addrs[0], addr)
-	}
-	return failure
-}
-
-func (p *Part) had(addr string) bool { return slices.Contains(p.Addrs, addr) }
-
-// belongsTo reports whether a server shares a part's stream, or points to one of its servers.
-func (s *standing) belongsTo(p Part) bool {
-	return s.history == p.History || s.former == p.History || slices.ContainsFunc(s.peers, p.had) ||
-		slices.ContainsFunc(s.owners, func(o owner) bool { return p.had(o.addr) })
-}
-
-// family is the servers of one part that answer.
-type family struct {
-	master *server
-	others []*server
-}
-
-func (f *family) close() {
-	for _, s := range f.others {
-		s.close()
-	}
-	if f.master != nil {
-		f.master.close()
-	}
-}
-
-// find asks every server that the part has had, and those that they point to.
-func (s *Source) find(ctx context.Context, p *Part) (*family, error) {
-	var failure error
-	f, best := &family{}, int64(0)
-	firstSlot, _, _ := strings.Cut(strings.Fields(p.Slots)[0], "-")
-	named := slices.Concat(p.Addrs[:1], s.Addrs)
-	for i, addrs := 0, slices.Concat(p.Addrs, s.Addrs); i < len(addrs); i++ {
-		if slices.Contains(addrs[:i], addrs[i]) {
-			continue
-		}
-		next, err := s.visit(ctx, addrs[i])
-		if err != nil {
-			if failure == nil || errors.Is(err, ErrSlotMoved) {
-				failure = err
-			}
-			continue
-		}
-		for _, o := range next.owners {
-			if slotSet(o.slots).Has(int(number(firstSlot))) {
-				addrs = append(addrs, o.addr)
-			}
-		}
-		if addrs = append(addrs, next.peers...); !next.master {
-			named = append(named, next.peers...)
-		}
-		rank := next.rank(p.History, slices.Contains(named, next.addr))
-		if rank > best && slotSet(next.own.slots).Has(int(number(firstSlot))) {
-			best, f.master, next = rank, next, f.master
-		}
-		if next != nil {
-			f.others = append(f.others, next)
-		}
-	}
-	if f.master != nil {
-		failure = f.master.serves(p.Slots)
-	} else if failure == nil {
-		failure = fmt.Errorf("%w: none of %s is a master", errLink, p.Addrs)
-	}
-	if failure != nil {
-		f.close()
-		return nil, failure
-	}
-	return f, nil
-}
-
-// rank orders the servers that claim to be a part's master, and is zero for one that cannot be. A cluster's epochs
-// settle that. Otherwise a master stays one while it says so, since a replica may have been detached for another purpose.
-// One with a strange history, as after a restart, counts only if the operator, the plan or a replica names it.
-func (s *standing) rank(history string, named bool) int64 {
-	switch {
-	case !s.master:
-		return 0
-	case s.own.epoch > 0:
-		return 3 + s.own.epoch
-	case s.history == history:
-		return 3
-	case s.former == history:
-		return 2
-	case named:
-		return 1
-	}
-	return 0
-}
-
-// continues reports whether the server's stream begins with so many bytes of some history.
-func (s *standing) continues(history string, offset int64) bool {
-	return (s.history == history && offset <= s.offset) || (s.former == history && offset <= s.shared)
 }

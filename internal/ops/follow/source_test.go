@@ -37,10 +37,11 @@ func TestAResumedRunKnowsHowFarAnyShardHasGot(t *testing.T) {
 func TestMovingSlotsAreNamed(t *testing.T) {
 	const other, own = "b 10.0.0.2:1@2,name master - 0 0 4 connected 11-16383\n", "a :1@2 myself,master - 0 0 3 connected 0-8 10"
 	s := standing{master: true}
-	must(t, s.readNodes("self:1", other+own))
+	s.readNodes("self:1", other+own)
 	must(t, s.serves("0-8 10"))
 	wantError(t, s.serves("0-10"), "slot 9 has moved")
-	wantError(t, s.readNodes("self:1", own+" [10->-b]"), "slot 10 is moving")
+	s.readNodes("self:1", own+" [10->-b]")
+	wantError(t, s.serves("0-8 10"), "slot 10 is moving")
 }
 
 func TestSnapshotsEndByLengthOrByMark(t *testing.T) {

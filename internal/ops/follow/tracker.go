@@ -65,19 +65,26 @@ func (t *tracker) run(ctx context.Context, position uint64) error {
 		follow = newReplica(ctx, group, t, position).follow
 	}
 	group.Go(func() error {
+		var linked, wasUnclear bool
 		for lost := (time.Time{}); ; {
 			began := time.Now()
-			err := t.link(ctx, follow)
+			err := t.link(ctx, !linked, func(ctx context.Context, master *server) error {
+				linked = true
+				return follow(ctx, master)
+			})
+			unclear := errors.Is(err, ErrUnclear)
 			if ctx.Err() != nil {
 				return ctx.Err()
-			} else if !errors.Is(err, errLink) {
+			} else if !errors.Is(err, errLink) && !unclear {
 				return err
 			}
 			if lost.IsZero() || t.heardSince(began.Add(steadyAfter)) {
 				lost = time.Now()
 				t.To.tellf("Trying again: %v", err)
+			} else if unclear && !wasUnclear {
+				t.To.tellf("Waiting: %v", err)
 			}
-			if time.Since(lost) >= t.To.Patience {
+			if wasUnclear = unclear; time.Since(lost) >= t.To.Patience {
 				return fmt.Errorf("gave up after %v: %w", t.To.Patience, err)
 			}
 			_ = pause(ctx, retryPause)
@@ -93,15 +100,19 @@ func (t *tracker) heardSince(when time.Time) bool {
 }
 
 // link finds the master, and follows it for as long as it answers and is that.
-func (t *tracker) link(ctx context.Context, follow method) error {
+func (t *tracker) link(ctx context.Context, first bool, follow method) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		servers, err := t.From.find(ctx, new(t.part()))
+		last := t.part()
+		servers, err := t.From.find(ctx, &last, first)
 		if err != nil {
 			return err
 		}
 		defer servers.close()
-		t.update(func(p *Part) { p.meet(servers.master.addr, servers.master.peers) })
+		if first || servers.master.addr != last.Addrs[0] {
+			t.To.tellf("Following the master %s.", servers.master.addr)
+		}
+		t.update(func(p *Part) { p.meet(servers.master.addr, servers.master.replicas) })
 		group.Go(func() error { return t.watch(ctx, servers.master.addr) })
 		return follow(ctx, servers.master)
 	})
@@ -123,7 +134,7 @@ func (t *tracker) watch(ctx context.Context, master string) error {
 			return err
 		}
 		t.update(func(p *Part) {
-			p.meet(master, s.peers)
+			p.meet(master, s.replicas)
 			t.lags[t.index].add(sample{asked, s.mark(t.Events)})
 		})
 	}
