@@ -14,7 +14,6 @@ Learners and voters are now treated alike, which removed two special cases.
 
 **Cost.** If no other member stays, answers pause while the new copy replays what was written during its fetch. If it crashes with under 30 s left, writes are refused until the next copy has its snapshot.
 
-**What no gate can keep.** A copy that crashes during its fetch has nothing, and one that crashes just after it lacks the writes made during the fetch. Either way the shard has lost all five voters and its only copy before that was whole.
-Sending the log beside the snapshot would take the same link as long. Stopping writes for the whole fetch would break the promise to be steady, to make the copy whole at most a sixteenth sooner.
+**What it left.** A copy that crashed just after its fetch [lacked the writes made during it](copy-lacks-the-writes-of-its-fetch.md).
 
 **Test.** `TestNoWriteIsSavedAheadOfTheOnlyNewCopy` and `TestNoWriteIsSavedBesideAnAbsentNewCopyAndAnUnfinishedOne`, with a planted bug for each cause.

@@ -33,6 +33,7 @@ const Format6 Format = 6
 // refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
 //
 //   - an exchange's place within one entry's keyspace events
+//   - the messages Sequel and Pledge, and the orders that ask for a pledge
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

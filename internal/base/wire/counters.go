@@ -48,7 +48,7 @@ var shardKindNames = [unknownShardKind]string{
 	PreVote: "pre_vote", PreVoteReply: "pre_vote_reply", Vote: "vote", VoteReply: "vote_reply", TimeoutNow: "timeout_now",
 	Committed: "committed", ReadIndex: "read_index", ReadIndexReply: "read_index_reply", Superseded: "superseded",
 	AskLeader: "ask_leader", Offer: "offer", OfferReply: "offer_reply", Removed: "removed", Missing: "missing",
-	Settled: "settled", Carried: "carried",
+	Settled: "settled", Carried: "carried", Sequel: "sequel", Pledge: "pledge",
 }
 
 var kindNames = func() []string {

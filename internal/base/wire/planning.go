@@ -213,6 +213,8 @@ type Fetch struct {
 	Depth cluster.Depth `cbor:",omitempty"`
 	// Led makes a salvage a mere offer, since the shard has a leader that may yet move it.
 	Led bool `cbor:",omitempty"`
+	// Applied, if not zero, asks for a Pledge, and is how far the leader has applied the log. It needs Format7.
+	Applied uint64 `cbor:",omitempty"`
 }
 
 // LogEnd names the last entry of a log.

@@ -46,6 +46,10 @@ const (
 	_
 	// Carried says that the shard is being salvaged, and is to take no more writes. It needs Format6.
 	Carried
+	// Sequel has committed entries for a member that is still fetching its snapshot. Its node answers with a Pledge: the snapshot is from
+	// entry Hint or later, and will be stored only with the log up to Index. With Reject it has no memory for more. Both need Format7.
+	Sequel
+	Pledge
 
 	// Add kinds above this line. A build drops those from here on unread.
 	unknownShardKind

@@ -99,6 +99,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 				f.stop() // what is on its way was taken before this replica was a member
 			}
 			f.Fetch, f.ordered = *order, q.now.Mono
+			q.host.Arrivals.Ordered(leader, order)
 		}
 		return
 	}
@@ -110,6 +111,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 		}
 		if !q.offers.putsOff(order, q.now.Mono) {
 			q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
+			q.host.Arrivals.Ordered(leader, order)
 		}
 	case wanted || replica.Obstructs(q.host, order) || (order.Replica == cluster.Salvaged && !replica.Covers(q.host, order)):
 		q.refuse(leader, order)
@@ -144,13 +146,16 @@ func (q *fetches) tick() time.Duration {
 		unwanted := q.now.Mono-f.ordered > expiryOf(&f.Fetch) || !q.host.Wants(&f.Fetch)
 		orphaned := q.now.Mono-f.started < youngFetch && !slices.Contains(f.Sources, f.source)
 		switch {
+		case unwanted && f.transfer == nil:
+			q.host.Arrivals.Forget(f.Shard)
+			return true
 		case unwanted || orphaned:
 			f.stop()
 		case f.transfer != nil && (f.class() < f.runsAs || (f.first() && !f.runsFirst)):
 			f.runsAs, f.runsFirst = f.class(), f.first()
 			f.transfer.Hurry(f.runsAs, f.Urgency)
 		}
-		return unwanted && f.transfer == nil
+		return false
 	})
 	maps.DeleteFunc(q.busyUntil, func(_ cluster.NodeID, until time.Duration) bool { return q.now.Mono >= until })
 	q.steer()
@@ -200,7 +205,7 @@ func (q *fetches) startFetch(f *fetch) {
 		return
 	}
 	f.source, f.started = source.ID, q.now.Mono
-	request := wire.SnapshotRequest{Cluster: q.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: f.MinIndex,
+	request := wire.SnapshotRequest{Cluster: q.spec.ID, Source: source.ID, Shard: f.Shard, MinIndex: q.host.Arrivals.Begin(&f.Fetch),
 		Class: f.runsAs, Urgency: f.Urgency, Bytes: f.Bytes, Tail: f.Replica == cluster.Salvaged}
 	f.transfer = q.env.Fetcher.Fetch(source, request, func(c Fetched, err error) {
 		if err == nil {

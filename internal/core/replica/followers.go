@@ -34,6 +34,7 @@ type follower struct {
 	// move is how far it is from following the log, and catchUp what that costs writers.
 	move    move.Move
 	catchUp catchUp
+	pledge  pledge
 	// skipsUntil is how long it is sent no entries, since a snapshot is the shorter way: see survivors.go.
 	skipsUntil time.Duration
 	// outrun marks a standby that needs more log than it is worth.
@@ -157,6 +158,9 @@ func (l *leader) onFollowerMessage(m *wire.ShardMessage) {
 		}
 		l.needSnapshot(f)
 		return
+	case m.Kind == wire.Pledge:
+		l.onPledge(f, m)
+		return
 	case l.r.voice.fenced(m):
 		return
 	case m.Kind == wire.AskLeader:
@@ -205,6 +209,7 @@ func (l *leader) onAppendReply(f *follower, m *wire.ShardMessage, counts bool) {
 	}
 	if f.move.Fetching() && m.Index >= max(l.r.log.prevIndex, f.match) {
 		f.move.Installed()
+		f.pledge = pledge{}
 		l.reconsider()
 	}
 	if counts {

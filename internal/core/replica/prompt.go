@@ -80,7 +80,7 @@ func (l *leader) promptVoters() cluster.MemberSet {
 		for i := range l.followers {
 			if (further &^ prompt).Has(i) {
 				if c.Saves(prompt) {
-					return prompt | survivorsOf(l).following
+					return prompt | followingSurvivors(l)
 				}
 				prompt = prompt.With(i)
 			}
@@ -89,7 +89,7 @@ func (l *leader) promptVoters() cluster.MemberSet {
 	if !c.Saves(prompt) {
 		prompt = able // any of them may be the first to answer
 	}
-	return prompt | survivorsOf(l).following
+	return prompt | followingSurvivors(l)
 }
 
 // hurry has every voter that is taking its time acknowledge the whole log at once.

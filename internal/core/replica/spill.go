@@ -124,6 +124,7 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 				r.leader.feed(f)
 			}
 		}
+		sendSequels(r.leader)
 		s.open, s.entries = nil, nil
 	}
 }

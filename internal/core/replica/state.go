@@ -34,7 +34,7 @@ type State struct {
 	// Splits has the entries that split the shard. Hollow means that the replica has no rows: see hollow.go. Both need Format6.
 	Splits []wire.LogEnd `cbor:",omitempty"`
 	Hollow bool          `cbor:",omitempty"`
-	// Tail is the log after Applied, in a salvaged copy until its first checkpoint. It needs Format6.
+	// Tail is the log after Applied, in a salvaged copy or one that was pledged, until its first checkpoint. It needs Format6.
 	Tail tail `cbor:",omitempty"`
 }
 

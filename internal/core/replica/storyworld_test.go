@@ -269,7 +269,13 @@ func (w *world) fetch(m *machine, leader cluster.NodeID, order *wire.Fetch) {
 		w.sources = append(w.sources, w.machines[id-1].Addr)
 	}
 	p := m.process
-	image, err := w.machines[leader-1].host.OpenSnapshot(&wire.SnapshotRequest{MinIndex: order.MinIndex, Tail: order.Replica == cluster.Salvaged})
+	least := order.MinIndex
+	if p.host.Wants(order) {
+		if p.host.Arrivals.Ordered(leader, order); !p.fetching {
+			least = p.host.Arrivals.Begin(order)
+		}
+	}
+	image, err := w.machines[leader-1].host.OpenSnapshot(&wire.SnapshotRequest{MinIndex: least, Tail: order.Replica == cluster.Salvaged})
 	if p.fetching || !p.host.Wants(order) || err != nil {
 		return
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -11,10 +13,10 @@ import (
 )
 
 // If three voters are doomed, they can make a write durable that dies with them. So it is then answered, and shown to
-// readers, only once a survivor has it too: a member that outlasts them.
+// readers, only once a survivor has it too: a member that outlasts them. The same goes for each later deadline, since a survivor may be doomed itself.
 //
-// A survivor that is still fetching its snapshot cannot be waited for, or writes would stop for the whole copy. Writers may be ahead
-// of the best one by an amount that shrinks with the time left, to nothing when parking is due. No rate need be known.
+// Survivors that are still fetching their snapshots each pledge the write instead (pledge.go). That takes their links from the copies. So writers
+// may be ahead of the best snapshot by an amount that shrinks with the time left, to nothing when parking is due. No rate need be known.
 
 const (
 	// With leadTime left, they may be ahead by this share of the shard, or by leastLead bytes in a small one.
@@ -41,11 +43,11 @@ func thirdDeadline(l *leader) cluster.Millis {
 // amongThreeDoomed reports whether a replica is one of three voters that could commit what no survivor has. It must not attest then.
 func amongThreeDoomed(r *Replica) bool {
 	return r.host.self().Doomed() && bits.OnesCount(uint(r.state.Config.Select(func(m *cluster.Member) bool {
-		return m.Role == cluster.Voter && r.host.deadline(r.host.Roster.Get(m.Node)) != noDeadline
+		return m.Role == cluster.Voter && r.KnowsDoomed(m.Node)
 	}))) >= cluster.SavePools
 }
 
-// survivors is what a leader knows of the members that outlast three doomed voters. It is zero while fewer are doomed.
+// survivors is what a leader knows of the members that outlast a deadline.
 type survivors struct {
 	due cluster.Millis
 	// Following ones take the log, and copying ones are fetching a snapshot.
@@ -54,30 +56,60 @@ type survivors struct {
 	away bool
 	// durable is the most of the log that one has, and coming the most that one has or is fetching.
 	durable, coming uint64
+	// pledged is the least that a copying one will have.
+	pledged uint64
 }
 
-func survivorsOf(l *leader) (s survivors) {
-	h, due := l.r.host, thirdDeadline(l)
-	if due == noDeadline {
-		return s
+// survivorsOf yields those of the deadline that takes the third voter, and of each later one. There is none while fewer are doomed.
+func survivorsOf(l *leader) iter.Seq[survivors] {
+	return func(yield func(survivors) bool) {
+		for due := thirdDeadline(l); due != noDeadline; {
+			s, next := survivorsPast(l, due)
+			if due = next; !yield(s) {
+				return
+			}
+		}
 	}
+}
+
+// survivorsPast also returns the first deadline among them.
+func survivorsPast(l *leader, due cluster.Millis) (s survivors, next cluster.Millis) {
+	h := l.r.host
+	s, next = survivors{due: due, away: l.r.absentee.mayReturn(h, due), pledged: math.MaxUint64}, noDeadline
 	for i := range l.followers {
 		f := &l.followers[i]
-		if f.peer == nil || f.peer.Horizon() == cluster.Past || f.contact == refusing || h.deadline(f.peer) <= due.Add(parkAhead) {
+		if f.contact == refusing || !h.diskOutlasts(f.peer, due) {
 			continue
 		}
 		has := max(f.match, f.trial.claimed)
-		switch s.durable = max(s.durable, has); {
+		switch s.durable, next = max(s.durable, has), min(next, h.deadline(f.peer)); {
 		case !f.storing():
 			s.away = true
 		case f.move.Fetching():
-			s.copying, s.coming = s.copying.With(i), max(s.coming, f.move.Least())
+			s.copying, s.coming, s.pledged = s.copying.With(i), max(s.coming, f.pledge.least), min(s.pledged, f.pledge.reach)
 		default:
 			s.following, s.coming = s.following.With(i), max(s.coming, has)
 		}
 	}
-	s.due, s.away = due, s.away || l.r.absentee.mayReturn(h, due)
-	return s
+	return s, next
+}
+
+// followingSurvivors returns the members whose acknowledgements answers may wait for.
+func followingSurvivors(l *leader) (set cluster.MemberSet) {
+	for s := range survivorsOf(l) {
+		set |= s.following
+	}
+	return set
+}
+
+// awaitedCopies returns those whose pledges they wait for.
+func awaitedCopies(l *leader) (set cluster.MemberSet) {
+	for s := range survivorsOf(l) {
+		if s.following == 0 {
+			set |= s.copying
+		}
+	}
+	return set
 }
 
 // absentee is a survivor that was dropped while it was silent, to make way for another copy. Its disk may still be the last with the shard.
@@ -89,31 +121,48 @@ type absentee struct {
 
 // noteAbsentee takes in that a member has been removed. Every replica does, since any may lead next.
 func noteAbsentee(r *Replica, node cluster.NodeID) {
-	if p := r.host.Roster.Get(node); p != nil && p.Silent() && amongThreeDoomed(r) && p.Horizon() > r.host.self().Deadline.Add(parkAhead) {
+	if p := r.host.Roster.Get(node); amongThreeDoomed(r) && r.host.diskOutlasts(p, r.host.self().Deadline) && (p.Silent() || p.Ailing) {
 		r.absentee = absentee{node, r.host.self().Deadline}
 	}
 }
 
 func (a absentee) mayReturn(h *Host, due cluster.Millis) bool {
-	p := h.Roster.Get(a.node)
-	return p != nil && a.notice.Sub(h.self().Deadline).Abs() < parkAhead && p.Horizon() > due.Add(parkAhead)
+	return a.notice.Sub(h.self().Deadline).Abs() < parkAhead && h.diskOutlasts(h.Roster.Get(a.node), due)
+}
+
+// diskOutlasts reports whether a recovery may find a machine's disk after a deadline, however the machine is now.
+func (h *Host) diskOutlasts(p *roster.Peer, due cluster.Millis) bool {
+	return p != nil && !p.Fenced && h.deadline(p) > due.Add(parkAhead)
+}
+
+// KnowsDoomed reports whether the replica's node has heard of a machine's notice.
+func (r *Replica) KnowsDoomed(node cluster.NodeID) bool {
+	return r.host.deadline(r.host.Roster.Get(node)) != noDeadline
 }
 
 func (s *survivors) timeLeft(h *Host) time.Duration { return max(s.due.Sub(h.time)-parkAhead, 0) }
 
-// missed reports whether the shard must count on the return of those that are away: there is little time for a new copy,
-// or no machine. One that is on its way may never end, so it does not make up for them.
-func (s *survivors) missed(h *Host) bool {
-	lasts := func(p *roster.Peer) bool { return !p.Silent() && p.Horizon() > s.due.Add(parkAhead) }
-	return s.away && s.following == 0 && (s.timeLeft(h) < leadTime || !slices.ContainsFunc(h.Roster.Known(), lasts))
+// missed reports whether the shard may have to count on the return of those that are away.
+// A copy that is on its way may never end, so it does not make up for them.
+func (s *survivors) missed() bool { return s.away && s.following == 0 }
+
+// hold returns how much of the log is sure to be found, if any copy outlasts the deadline.
+func (s *survivors) hold() uint64 {
+	if s.following != 0 || s.missed() {
+		return s.durable
+	}
+	return max(s.durable, s.pledged)
 }
 
 // keptUpTo returns how much of the saved log may be answered.
 func keptUpTo(l *leader) uint64 {
-	if s := survivorsOf(l); !l.config().Sealed && (s.following != 0 || s.missed(l.r.host)) {
-		return min(l.saved, s.durable)
+	kept := l.saved
+	if !l.config().Sealed {
+		for s := range survivorsOf(l) {
+			kept = min(kept, s.hold())
+		}
 	}
-	return l.saved
+	return kept
 }
 
 // shortenCatchUps tells each survivor that lacks more log than the shard is worth to fetch the shard instead.
@@ -130,7 +179,8 @@ func shortenCatchUps(l *leader) {
 			continue
 		}
 		half := (has + l.r.Applied()) / 2
-		if races := f.move.Restoring() && survivorsOf(l).durable >= l.kept; !races {
+		s, _ := survivorsPast(l, due)
+		if races := f.move.Restoring() && s.durable >= l.kept; !races {
 			f.skipsUntil = h.now + 3*lazyInterval
 			term, _ := log.term(half)
 			l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: half, LogTerm: term})
@@ -144,11 +194,22 @@ func shortenCatchUps(l *leader) {
 
 // outrunsSurvivors reports whether a write must wait for the members that outlast the shard's majority.
 func outrunsSurvivors(l *leader) bool {
-	h, s := l.r.host, survivorsOf(l)
-	if missed := s.missed(h); missed || s.following|s.copying == 0 {
-		return missed
+	for s := range survivorsOf(l) {
+		if s.outrun(l) {
+			return true
+		}
 	}
-	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * s.timeLeft(h).Seconds() / leadTime.Seconds()
+	return false
+}
+
+func (s *survivors) outrun(l *leader) bool {
+	if s.missed() || s.following|s.copying == 0 {
+		return s.missed()
+	}
+	if s.following == 0 && s.copying&^l.members(func(f *follower) bool { return f.pledge.flows(l) }) != 0 {
+		return true
+	}
+	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * s.timeLeft(l.r.host).Seconds() / leadTime.Seconds()
 	return !s.following.Has(l.position(l.r.ID())) && float64(l.r.log.bytesAfter(s.coming, l.r.Applied())) >= lead
 }
 

@@ -39,6 +39,8 @@ type ledger struct {
 	ballots  map[ballotID]ballot
 	// acked is the latest acknowledged write.
 	acked entryID
+	// owed has the write that each new member's copy must come with: see custody.go.
+	owed map[cluster.ReplicaID]entryID
 }
 
 type entryID struct{ index, term uint64 }
@@ -83,6 +85,7 @@ func (w *world) ledger(shard cluster.ShardID) *ledger {
 		w.ledgers[shard] = &ledger{
 			votedUntil: map[cluster.NodeID]uint64{}, synced: map[entryID][]cluster.NodeID{}, checkpointed: map[cluster.NodeID]uint64{},
 			terms: map[position]uint64{}, applied: map[position]digest{}, leaders: map[uint64]*replica.Replica{}, ballots: map[ballotID]ballot{},
+			owed: map[cluster.ReplicaID]entryID{},
 		}
 	}
 	return w.ledgers[shard]
@@ -114,6 +117,7 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, 
 	w.reachedIf(kind == install && l.newest().Removed(state.Replica), installedAfterRemoval)
 	w.witnessTail(m, l, &state)
 	l.checkpointed[m.id] = max(l.checkpointed[m.id], state.Applied)
+	w.checkArrival(m, l, &state)
 }
 
 // checkRestart holds a node that has just opened its disk to doubting it, unless its machine
@@ -316,13 +320,7 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64, fenc
 			term, known = own, true
 		}
 	}
-	holders := slices.Clone(l.synced[entryID{index, term}])
-	for id, applied := range l.checkpointed {
-		if applied >= index {
-			holders = append(holders, id)
-		}
-	}
-	slices.Sort(holders)
+	holders := l.diskHolders(entryID{index, term})
 	// A fence may be answered in the very step that applies the end of the seal.
 	if latest := l.configs[max(len(l.configs)-2, 0):]; fence && (l.newest().Sealed || index <= l.sealedUntil) {
 		if !slices.ContainsFunc(latest, func(c cluster.Config) bool {
@@ -340,12 +338,15 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64, fenc
 	}
 	if len(pools) < promisedPools {
 		fail("a write was acknowledged before three pools had synced it", "%s shard %s index %d term %d (known: %t) is on %v, whose voters are in %v; %s",
-			m.name, shardName(shard), index, term, known, slices.Compact(holders), pools, configText(l.newest()))
+			m.name, shardName(shard), index, term, known, holders, pools, configText(l.newest()))
 	}
 	if l.newest().Voters(cluster.Incoming) == promisedPools {
 		w.reached["state: write saved by three voters"]++
 	}
 	if index > l.acked.index {
 		l.acked = entryID{index, term}
+		if s := m.replicas[shard]; s != nil {
+			w.checkCustody(s.replica, l.acked)
+		}
 	}
 }

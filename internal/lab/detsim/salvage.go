@@ -19,7 +19,7 @@ func (w *world) witnessTail(m *machine, l *ledger, state *replica.State) {
 		l.synced[id] = append(l.synced[id], m.id)
 	}
 	w.reachedIf(state.Replica == cluster.Salvaged, copySalvaged)
-	w.reachedIf(state.Replica != cluster.Salvaged && len(state.Tail) > 0, salvagedToMember)
+	w.reachedIf(state.Replica != cluster.Salvaged && len(state.Tail) > 0 && state.Hard.Commit == state.Applied, salvagedToMember)
 }
 
 // salvageInAPartition cuts a doomed leader off with entries that may never commit, beside a voter that lacks them and perhaps
