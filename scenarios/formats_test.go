@@ -38,7 +38,11 @@ func keyspaceOf(c backup.Cluster) command.Keyspace {
 func runOn(t *testing.T, k command.Keyspace, words ...string) resp.Value {
 	t.Helper()
 	args := command.Words(words...)
-	v, err := k.Ask(cluster.Point(cluster.Hash(args[1])), command.Lookup(args[0]).Has(command.Write), k.DB.In(args))
+	key := args[1]
+	if words[0] == "xgroup" {
+		key = args[2]
+	}
+	v, err := k.Ask(cluster.Point(cluster.Hash(key)), command.Lookup(args[0]).Has(command.Write), k.DB.In(args))
 	if err != nil {
 		t.Fatalf("%.40q: %v", words, err)
 	}

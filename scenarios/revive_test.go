@@ -67,7 +67,7 @@ func openSample(t *testing.T, disks string, i int, post func(func())) (*store.St
 	return opened, contents
 }
 
-// revive starts the nodes of a sample with their clocks at a time.
+// revive starts the nodes of a sample with their clocks at a time, for which a time daemon vouches.
 func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived {
 	r, started := &revived{t: t, wake: make(chan struct{}, 1)}, time.Now()
 	now := func() cluster.Now {
@@ -78,7 +78,7 @@ func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived
 		opened, contents := openSample(t, disks, i, r.post)
 		n, err := node.New(node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20)}, node.Env{
 			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
-			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
+			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler), Kernel: cluster.Kernel{Synchronized: true},
 		}, contents, now())
 		if err != nil {
 			t.Fatal(err)

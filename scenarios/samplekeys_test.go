@@ -22,6 +22,8 @@ const (
 	inRows, inLog = "rows", "log"
 )
 
+var beforeStreams = []string{"0.2", "0.3", "0.4", "0.5", "0.6", "0.7"}
+
 // sampleKey is a string, unless it has one kind of members.
 type sampleKey struct {
 	db      command.DB
@@ -33,6 +35,8 @@ type sampleKey struct {
 	set, list   []string
 	// ranked makes it a sorted set, in which each member's score is sampleScore of its index.
 	ranked []string
+	// stream makes it a stream with an entry for each, and a group in which the first is pending.
+	stream []string
 }
 
 func sampleScore(rank int) string { return fmt.Sprint(float64(rank) - 2.5) }
@@ -83,6 +87,10 @@ func sampleKeys(release, part string) map[string]sampleKey {
 		part + ":other hash":    {db: 1, fields: numberedFields(part, 300)},
 		part + ":last database": {db: 15, list: []string{"x"}},
 	})
+	if !slices.Contains(beforeStreams, release) {
+		keys[part+":small stream"] = sampleKey{stream: []string{"", "a"}, expires: true}
+		keys[part+":large stream"] = sampleKey{stream: numbered("event", 500)}
+	}
 	return keys
 }
 
@@ -105,6 +113,13 @@ func (key sampleKey) write(t *testing.T, k command.Keyspace, name string) {
 		for rank, member := range key.ranked {
 			words = append(words, sampleScore(rank), member)
 		}
+	case key.stream != nil:
+		runOn(t, k, "xadd", name, "0-1", "text", key.stream[0])
+		runOn(t, k, "xgroup", "create", name, "cooks", "0")
+		for _, text := range key.stream[1:] {
+			runOn(t, k, "xadd", name, "0-*", "text", text)
+		}
+		words = []string{"xclaim", name, "cooks", "first", "0", "0-1", "force"}
 	}
 	runOn(t, k, words...)
 	at := fmt.Sprint(farFuture.UnixMilli())
@@ -133,6 +148,14 @@ func (key sampleKey) check(t *testing.T, k command.Keyspace, name string) {
 		for rank := range key.ranked {
 			want = append(want, sampleScore(rank))
 		}
+	case key.stream != nil:
+		for _, entry := range runOn(t, k, "xrange", name, "-", "+").Items {
+			got = append(got, texts(entry.Items[1])[1])
+		}
+		for _, pending := range runOn(t, k, "xpending", name, "cooks", "-", "+", "10").Items {
+			got = append(got, texts(pending)[:2]...)
+		}
+		want = append(slices.Clone(key.stream), "0-1", "first")
 	default:
 		if v := runOn(t, k, "get", name); v.Kind == resp.Bulk {
 			got = []string{string(v.Text)}

@@ -1,4 +1,4 @@
-// Package upgrade runs two builds in one cluster, as real processes: the last release and
+// Package upgrade runs two builds in one cluster, as real processes: an earlier release and
 // this tree, and this tree and a later release that is made out of it.
 package upgrade
 
@@ -30,13 +30,19 @@ const (
 	mixedFor = 12 * time.Second
 )
 
-// released is the commit from which a fleet is upgraded node by node.
-const released = "ce999f941f146b22b521b7b5a073903bd1e217c1"
-
 func TestUpgradeFromTheLastRelease(t *testing.T) {
+	upgradeFrom(t, "921070433052c1959e4067b71b175b28b2cb253d", cluster.Format6)
+}
+
+func TestUpgradeFromTheOldestFormat(t *testing.T) {
+	upgradeFrom(t, "ce999f941f146b22b521b7b5a073903bd1e217c1", cluster.BuildFormats.Oldest)
+}
+
+// upgradeFrom upgrades a fleet node by node from a released commit, whose format is given.
+func upgradeFrom(t *testing.T, released string, format cluster.Format) {
 	t.Parallel()
 	f := newFleet(t)
-	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", released).Output()
+	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", released, ":!deploy").Output()
 	if err != nil {
 		t.Skipf("git does not find that release here (%v): use a clone with the whole history", err)
 	}
@@ -47,7 +53,7 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 	f.build(older, tree, "-buildvcs=false")
 	f.olderIsReleased = true
 	f.build(newer, thisTree)
-	f.upgradeUnderLoad(cluster.Format5, cluster.BuildFormats.Newest)
+	f.upgradeUnderLoad(format, cluster.BuildFormats.Newest)
 }
 
 func TestUpgradeToALaterRelease(t *testing.T) {
