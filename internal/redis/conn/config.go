@@ -13,11 +13,17 @@ import (
 // eventsSetting is the one setting that can be changed. The shards keep it.
 const eventsSetting = "notify-keyspace-events"
 
+// maxSettingPatterns bounds a CONFIG GET, which is answered within a turn.
+const maxSettingPatterns = 256
+
 func (c *session) config(args command.Args) ([]byte, error) {
 	if sub, err := command.Subcommand(args, map[string]int{"get": -3, "set": -4}); err != nil {
 		return nil, err
 	} else if sub == "set" {
 		return c.setEvents(args)
+	}
+	if len(args[2:]) > maxSettingPatterns || slices.ContainsFunc(args[2:], func(pattern []byte) bool { return len(pattern) > command.MaxPatternBytes }) {
+		return nil, command.Errorf("CONFIG GET exceeds the limit of %d patterns, or of %d bytes for each", maxSettingPatterns, command.MaxPatternBytes)
 	}
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args[2:], func(pattern []byte) bool { return command.Match(bytes.ToLower(pattern), []byte(name)) })
