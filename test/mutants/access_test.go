@@ -15,7 +15,7 @@ func TestAccessMutants(t *testing.T) {
 		"a queued script keeps rights that were taken away": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
 			edit{"redis/command/confine.go", "r.Confine(inner", "earlier.Confine(inner"}},
 		"nothing tells a subscriber of new rights": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
-			edit{"redis/conn/login.go", "c.login.unfit || !user", "c.login.unfit && !user"}},
+			edit{"redis/conn/login.go", "args) != nil", "args) != nil && false"}},
 		"users share their tokens": {catcher{gateway, "^TestEachUserHasItsOwnTokens$", "want 2"},
 			edit{"redis/conn/once.go", "c.login.user.Token(o.Token)", "o.Token"}},
 		"events name anybody's keys": {catcher{gateway, "^TestAUserHearsOnlyOfKeysThatItMayRead$", "other"},

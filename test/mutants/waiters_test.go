@@ -15,7 +15,7 @@ var waiterMutants = []struct {
 	{"a timeout that abandons a try", "other jobs than it was told of", edit{"redis/conn/blocking.go", "return isNil(reply)", "return isNil(reply) || b.pipe.now > b.deadline"}},
 	{"a renewal that skips unheard messages", "a subscriber", edit{"redis/pubsub/feed.go", "if !f.known {", "if true {"}},
 	{"an unsubscribe that awaits no message", "missed a message", edit{"redis/pubsub/feed.go", "|| f.Heard < f.savedAfter", ""}},
-	{"a subscription that is confirmed unsaved", "missed a message", edit{"redis/pubsub/subscriber.go", "return s.pending.Load() == 0", "return true"}},
+	{"a subscription that is confirmed unsaved", "missed a message", edit{"redis/pubsub/change.go", "sub.moving > 0 ||", ""}},
 	{"a message that names no earlier one", "closed a connection", edit{"redis/command/exchange.go", "previous.with(l, b.latest)", "previous.with(l, 0)"}},
 	{"an exchange that takes a parcel twice", "events did not come once", edit{"redis/command/parcels.go", "decodeIntake(had.payload)", "decodeIntake(nil)"}},
 	{"a parcel that is never sent again", "events did not come once", edit{"core/replica/serve/outbox.go", "w.resendAt = f.now + w.pause", "w.resendAt = f.now + time.Hour"}},

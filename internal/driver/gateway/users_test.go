@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/redis/acl"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/conn"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
@@ -174,5 +175,20 @@ func TestAUserHearsOnlyOfKeysThatItMayRead(t *testing.T) {
 		shop.expect("*[$pmessage $__key* $__keyspace@0__:shop:1 $set]", "*[$pmessage $__key* $__keyevent@0__:set $shop:1]")
 		o.talk(o.dial(), "subscribe __keyspace@0__:other", "*[$subscribe $__keyspace@0__:other 1]", "subscribe news", "*[$subscribe $news 2]", "subscribe shop.a", "*[$subscribe $shop.a 3]")
 		o.talk(o.shop(), "pubsub channels", "*[$shop.a]")
+	})
+}
+
+func TestARemovedUsersIdleConnectionsAreClosed(t *testing.T) {
+	inOffice(t, commandtest.NewCluster(1), func(o *office) {
+		removed, renewed := o.shop(), o.shop()
+		o.give("on >q +@all")
+		time.Sleep(time.Second)
+		o.talk(renewed, "auth shop q", "+OK")
+		time.Sleep(conn.ClientTimeout)
+		for _, p := range []*peer{removed, renewed} {
+			_ = p.SetDeadline(time.Now().Add(time.Second))
+		}
+		removed.expectClosed()
+		o.talk(renewed, "ping", "+PONG")
 	})
 }

@@ -366,7 +366,7 @@ type channel struct {
 // subscriber is one subscription, from its confirmation.
 type subscriber struct {
 	channel *channel
-	// until is when it asked to unsubscribe, or zero. Lost means that its connection broke, or that its shard did not serve that in time.
+	// until is when it asked to unsubscribe, or zero. Lost means that its connection broke.
 	from, until time.Duration
 	lost        bool
 	// got has the messages, and on their channels.
@@ -405,7 +405,7 @@ func (s *depot) subscribe(c *caller, ch *channel, command string, restless bool)
 		if c.pushed = nil; v.Err() != nil && string(v.Text) != "LOST" {
 			fail("a command got an unexpected error", "%s: %v", command, v)
 		}
-		sub.lost = v.Err() != nil || s.now-sub.until >= hold
+		sub.lost = v.Err() != nil
 		s.soon(func() { s.subscribe(c, ch, command, restless) })
 	}
 	c.do(command, func(v resp.Value) {

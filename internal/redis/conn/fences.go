@@ -44,6 +44,13 @@ func (fs *fences) raise(f *fence, tags []uint64) {
 	fs.any.Store(true)
 }
 
+// raiseOn raises a fence of its own on one tag.
+func (fs *fences) raiseOn(tag uint64) (lift func()) {
+	f := new(fence)
+	fs.raise(f, []uint64{tag})
+	return func() { fs.lift(f) }
+}
+
 func (fs *fences) lift(f *fence) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -118,16 +125,21 @@ func (p *pipeline) liftFence() {
 }
 
 // fencesOn is for a new command on some tags. If other connections have fenced writes on those, it returns a way to ask whether they have ended.
-func (p *pipeline) fencesOn(first uint64, others []uint64) (lifted func() bool) {
+// A write also waits for the subscriptions that are being made there.
+func (p *pipeline) fencesOn(first uint64, others []uint64, write bool) (lifted func() bool) {
 	s := p.shared
 	s.uses.note(first, p.id, p.now, p.sight.unseenSince) // a fence that this misses is raised later, and its connection then finds the use
 	for _, tag := range others {
 		s.uses.note(tag, p.id, p.now, p.sight.unseenSince)
 	}
-	if !s.fences.any.Load() {
+	behindJoins := write && s.joins.any.Load()
+	if !s.fences.any.Load() && !behindJoins {
 		return nil
 	}
 	w := &waiter{wake: p.host.Wake}
+	if behindJoins {
+		s.joins.await(w, first, others, nil)
+	}
 	if s.fences.await(w, first, others, p.fence); w.fences.Load() == 0 {
 		return nil
 	}

@@ -34,6 +34,10 @@ var notQueued = []string{"exec", "discard", "quit", "reset"}
 
 func (c *session) handle(args command.Args) {
 	spec, err := command.Find(args)
+	if c.changing() && (spec == nil || !slices.Contains(changers, spec.Name)) {
+		c.afterChanges(func() { c.handle(args) })
+		return
+	}
 	if c.begin(spec); err == nil {
 		err = c.permit(spec, args)
 	}
@@ -112,6 +116,10 @@ func (c *session) reply(reply []byte) { c.add(op{reply: reply}, nil) }
 // waiting, or ignore the reply, so whatever relied on that command is refused too.
 // Args are its words, or unless whole, the first of them.
 func (c *session) refuse(err error, args command.Args, whole bool) {
+	if c.changing() {
+		c.afterChanges(func() { c.refuse(err, args, whole) })
+		return
+	}
 	name, o := c.reader.Name(), c.failedWrite(err, args, whole)
 	if c.tx.open || command.Is(name, "watch") {
 		c.tx.doomed = true

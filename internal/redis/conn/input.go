@@ -268,6 +268,8 @@ func (c *Conn) timeout() time.Duration {
 	switch {
 	case !c.session.trusted:
 		return c.session.greeted + ClientTimeout
+	case c.session.login.revokedAt != 0:
+		return c.session.login.revokedAt + ClientTimeout
 	case c.in.held > 0 && c.in.lentAt != 0:
 		return c.in.lentAt + ClientTimeout
 	}

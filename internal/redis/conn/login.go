@@ -32,6 +32,8 @@ type login struct {
 	among *acl.Users
 	// unfit means that it has a subscription which its user may not have.
 	unfit bool
+	// revokedAt is when its user or password was found to be gone, or zero.
+	revokedAt time.Duration
 	// used has yet to be added to the user's load.
 	used acl.Usage
 }
@@ -80,11 +82,10 @@ func (c *session) become(user *acl.User, password acl.Digest, among *acl.Users) 
 			c.pipe.logDenial(denial, "multi")
 		}
 	}
-	for kind := 0; c.mailbox.Subscriber != nil && kind < len(topicPrefixes); kind++ {
-		for _, topic := range c.mailbox.Topics(command.TopicKind(kind)) {
-			c.login.unfit = c.login.unfit || !user.AllowsTopic(topic)
-		}
-	}
+	c.login.unfit = c.mailbox.Subscriber != nil && c.mailbox.Any(func(topic command.Topic) bool {
+		args := command.Words(topicPrefixes[topic.Kind]+"subscribe", topic.Name)
+		return user.Check(command.Lookup(args[0]), args) != nil
+	})
 }
 
 // revoked takes in any change of the users, and reports whether the connection's user or password is gone.
@@ -96,6 +97,8 @@ func (c *session) revoked() bool {
 	user := users.LogIn(l.user.Name, l.password)
 	if user != nil {
 		c.become(user, l.password, users)
+	} else if l.revokedAt == 0 {
+		l.revokedAt = c.pipe.now
 	}
 	return user == nil
 }

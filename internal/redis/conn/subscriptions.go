@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/pubsub"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -12,17 +13,32 @@ import (
 // mailPause is how long a message waits to be written before it looks for memory again.
 const mailPause = 10 * time.Millisecond
 
+// topicBytes is about what a change takes for each topic, beyond its name.
+const topicBytes = 32
+
 // topicPrefixes begin the names of the commands and the messages of each kind of topic.
 var topicPrefixes = [...]string{command.Channel: "", command.Pattern: "p", command.ShardChannel: "s"}
 
-// whileSubscribed are the commands that a subscriber may send in RESP2.
-var whileSubscribed = []string{"subscribe", "psubscribe", "ssubscribe", "unsubscribe", "punsubscribe", "sunsubscribe", "quit", "reset"}
+// changers change subscriptions. whileSubscribed are the commands that a subscriber may send in RESP2.
+var (
+	changers        = []string{"subscribe", "psubscribe", "ssubscribe", "unsubscribe", "punsubscribe", "sunsubscribe"}
+	whileSubscribed = append([]string{"quit", "reset"}, changers...)
+)
 
 // mailbox is a connection's place in the hub. It has none until it first subscribes.
 type mailbox struct {
 	*pubsub.Subscriber
 	// lookAt is when to look for memory again, or zero.
 	lookAt time.Duration
+	// changes are unanswered, oldest first.
+	changes []change
+}
+
+// change is a command that changes subscriptions, and the memory that is counted for it.
+type change struct {
+	*pubsub.Change
+	spec  *command.Spec
+	bytes int
 }
 
 // onlyListens reports whether a command is one that a subscriber could not tell from a message.
@@ -56,50 +72,41 @@ func subscribe(kind command.TopicKind) handler {
 			return nil, command.ErrTopicSize
 		}
 		c.withMailbox(func(m *mailbox) {
-			topics := topicsOf(kind, args[1:])
+			var begun *pubsub.Change
 			err := c.permit(command.Lookup(args[0]), args) // its rights may have changed while it waited
 			if err == nil {
-				err = m.Subscribe(topics)
+				begun, err = m.Subscribe(topicsOf(kind, args[1:]))
 			}
-			if err != nil {
-				c.conclude(args, nil, err)
-				return
+			if c.conclude(args, nil, err); err == nil {
+				c.track(begun, args)
 			}
-			c.await(func() bool { return m.Ready() || c.pipe.dismissed() }, func() {
-				if c.quitting = !m.Ready(); !c.quitting {
-					c.confirm(args, topics, true)
-				}
-			})
 		})
 		return nil, nil
 	}
 }
 
-// unsubscribe returns UNSUBSCRIBE or one of its kin. It waits only for a hold, and then takes effect at the gateway alone.
+// unsubscribe returns UNSUBSCRIBE or one of its kin. It waits likewise, since only its shards can say that no message is missing.
 func unsubscribe(kind command.TopicKind) handler {
 	return func(c *session, args command.Args) ([]byte, error) {
 		c.withMailbox(func(m *mailbox) {
-			topics := topicsOf(kind, args[1:])
-			if len(args) == 1 {
-				topics = m.Topics(kind)
-			}
-			if len(topics) == 0 {
-				none := c.proto.AppendNil(resp.AppendBulk(c.proto.AppendPush(nil, 3), topicPrefixes[kind]+"unsubscribe"))
-				c.reply(resp.AppendInt(none, int64(m.Count(kind))))
+			if len(args) > 1 {
+				c.track(m.Unsubscribe(topicsOf(kind, args[1:])), args)
 				return
 			}
-			m.Unsubscribe(topics)
-			c.pausedUntil = c.pipe.now + c.shared.WriteHold
-			c.await(func() bool { return m.Ready() || c.pipe.now >= c.pausedUntil }, func() {
-				m.Mute(topics)
-				c.await(func() bool { return m.Flushed() || c.pipe.dismissed() }, func() { c.confirm(args, topics, false) })
+			c.afterChanges(func() {
+				if topics := m.Topics(kind); len(topics) > 0 {
+					c.track(m.Unsubscribe(topics), args)
+					return
+				}
+				none := c.proto.AppendNil(resp.AppendBulk(c.proto.AppendPush(nil, 3), topicPrefixes[kind]+"unsubscribe"))
+				c.reply(resp.AppendInt(none, int64(m.Count(kind))))
 			})
 		})
 		return nil, nil
 	}
 }
 
-// withMailbox goes on once the earlier commands are answered.
+// withMailbox goes on once the earlier commands are answered, but for changes of subscriptions.
 func (c *session) withMailbox(then func(*mailbox)) {
 	if c.mailbox.Subscriber == nil {
 		c.mailbox.Subscriber = c.shared.hub.NewSubscriber(c.pipe.host.Wake)
@@ -107,37 +114,79 @@ func (c *session) withMailbox(then func(*mailbox)) {
 	c.await(c.pipe.settled, func() { then(&c.mailbox) })
 }
 
-// confirm answers a change of subscriptions, ahead of any message that follows from it.
-func (c *session) confirm(args command.Args, topics []command.Topic, subscribing bool) {
-	counts, err := c.mailbox.Conclude(topics, subscribing)
-	var reply []byte
-	for i, count := range counts {
-		reply = resp.AppendInt(appendBulks(c.proto.AppendPush(reply, 3), command.Lookup(args[0]).Name, topics[i].Name), int64(count))
+// changing reports whether a change of subscriptions is unanswered. Only another may then begin.
+func (c *session) changing() bool { return len(c.mailbox.changes) > 0 }
+
+// afterChanges goes on once the changes of subscriptions are answered, unless the connection ends first.
+func (c *session) afterChanges(then func()) {
+	c.await(func() bool { return !c.changing() || c.pipe.dismissed() }, func() {
+		if c.began = c.pipe.now; c.changing() {
+			c.quitting = true
+		} else {
+			then()
+		}
+	})
+}
+
+// track has the command in hand answered when its change is concluded.
+func (c *session) track(begun *pubsub.Change, args command.Args) {
+	next := change{Change: begun, spec: command.Lookup(args[0]), bytes: opBytes}
+	for _, topic := range begun.Topics {
+		next.bytes += topicBytes + len(topic.Name)
 	}
-	c.pipe.push(reply)
-	c.conclude(args, nil, err)
+	c.pipe.charge(next.bytes)
+	c.mailbox.changes = append(c.mailbox.changes, next)
+	c.confirm()
+}
+
+// confirm answers the changes of subscriptions whose turn has come, each ahead of any message that follows from it.
+func (c *session) confirm() {
+	for m := &c.mailbox; c.changing(); m.changes = fifo.Drop(m.changes, 1) {
+		next := m.changes[0]
+		counts, concluded, err := m.Conclude(next.Change)
+		if !concluded {
+			return
+		}
+		var reply []byte
+		for i, count := range counts {
+			reply = resp.AppendInt(appendBulks(c.proto.AppendPush(reply, 3), next.spec.Name, next.Topics[i].Name), int64(count))
+		}
+		c.pipe.charge(-next.bytes)
+		if c.pipe.push(reply); err != nil {
+			c.pipe.add(op{refusal: err, command: next.spec.Number})
+			c.pipe.advance()
+		}
+	}
 }
 
 func (c *session) closeMailbox() {
-	if c.mailbox.Subscriber != nil {
-		c.mailbox.Close()
-		c.mailbox = mailbox{}
+	if c.mailbox.Subscriber == nil {
+		return
 	}
+	c.mailbox.Close()
+	for _, unanswered := range c.mailbox.changes {
+		c.pipe.charge(-unanswered.bytes)
+	}
+	c.mailbox = mailbox{}
 }
 
 // deliver moves some messages to the output, once that is nearly written. Until then they share their memory with other subscribers'.
 // It reports whether the connection must be closed.
 func (c *session) deliver() (cutOff bool) {
-	p, m := c.pipe, &c.mailbox
+	p, m, revoked := c.pipe, &c.mailbox, c.revoked()
 	switch m.lookAt = 0; {
 	case m.Subscriber == nil:
 		return false
-	case p.ended || p.broken:
+	case p.ended:
+		c.closeMailbox()
+		return false
+	case p.broken:
 		m.Close()
 		return false
-	case m.CutOff() || ((c.revoked() || c.login.unfit) && m.Subscribed()):
+	case m.CutOff() || ((revoked || c.login.unfit) && (c.changing() || m.Subscribed())):
 		return true
 	}
+	c.confirm()
 	unwritten, taken := len(p.out)+p.writing, 0
 	letters, more := m.Take(func(bytes int) bool {
 		fits := unwritten+taken < lightBytes && c.shared.finishes(bytes-taken)
@@ -160,6 +209,7 @@ func (c *session) deliver() (cutOff bool) {
 		p.out = resp.AppendBulk(resp.AppendBulk(p.out, l.Channel), l.Payload)
 	}
 	p.charge(len(p.out) - before)
+	c.confirm()
 	p.unread.set(len(p.out)+p.writing, p.now)
 	if more && len(p.out)+p.writing == 0 {
 		m.lookAt = p.now + mailPause

@@ -48,6 +48,8 @@ type topic struct {
 	// moving are those of them that have begun to join or leave since its last write.
 	moving  []change
 	changed bool
+	// lift, unless it is nil, is for the end of its next write.
+	lift func()
 }
 
 // member is a subscription at one exchange.
@@ -85,6 +87,9 @@ func (f *feed) join(m *member) {
 			f.patterns = append(f.patterns, t)
 		}
 	}
+	if t.lift == nil {
+		t.lift = f.hub.options.Fence(f.Exchange)
+	}
 	m.topic, m.at = t, t.members.PushBack(m)
 	m.become(joining)
 }
@@ -101,11 +106,13 @@ func (m *member) become(next stage) {
 		t.count(-1)
 	}
 	if next.moving() {
-		s.pending.Add(1)
+		m.moving++
 		t.moving = append(t.moving, change{m, next})
 	}
-	if was.moving() && s.pending.Add(-1) == 0 {
-		s.hub.woken = append(s.hub.woken, s)
+	if was.moving() {
+		if m.moving--; m.moving == 0 {
+			s.hub.wake(s)
+		}
 	}
 	if next == gone {
 		t.members.Remove(m.at)
@@ -196,7 +203,11 @@ func (f *feed) read() {
 func (f *feed) write() {
 	topics := slices.Clone(f.changed[:min(len(f.changed), interestsAtOnce)])
 	interests, changes := make([]command.Interest, len(topics)), make([][]change, len(topics))
+	var lifts []func()
 	for i, t := range topics {
+		if t.lift != nil {
+			lifts, t.lift = append(lifts, t.lift), nil
+		}
 		interests[i], changes[i], t.moving, t.changed = t.Interest, t.moving, nil, false
 		f.hub.subscribed -= t.changeBytes()
 	}
@@ -209,7 +220,7 @@ func (f *feed) write() {
 		}
 		for _, i := range news.Refused {
 			for _, c := range changes[i] {
-				c.subscriber.refused = c.subscriber.refused || c.stage == joining
+				c.refused = c.refused || c.stage == joining
 			}
 		}
 		if !f.known {
@@ -220,6 +231,9 @@ func (f *feed) write() {
 		f.known = true
 		return true
 	}, func() {
+		for _, lift := range lifts {
+			lift()
+		}
 		for i, t := range topics {
 			if !saved {
 				t.moving = append(changes[i], t.moving...)
@@ -302,7 +316,7 @@ func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 			if s := to.subscriber; s.backlog > MaxBacklogBytes {
 				s.cutOff()
 			} else if to.stage.hears() {
-				s.post(to.subscription, m)
+				s.post(to, m)
 			}
 		}
 	}

@@ -21,6 +21,8 @@ type Options struct {
 	Submit  func(...router.Call)
 	Mono    func() time.Duration
 	After   func(time.Duration, func())
+	// Fence holds the gateway's later writes to an exchange back until it is lifted, so that no message overtakes a subscription.
+	Fence func(exchange uint64) (lift func())
 	// These bound the memory of the subscriptions, and of the unread messages.
 	SubscribedBytes, UnreadBytes int
 }
@@ -49,6 +51,12 @@ func (h *Hub) Idle() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return len(h.feeds) == 0
+}
+
+func (h *Hub) wake(s *Subscriber) {
+	if len(h.woken) == 0 || h.woken[len(h.woken)-1] != s {
+		h.woken = append(h.woken, s)
+	}
 }
 
 func (h *Hub) unlock() {

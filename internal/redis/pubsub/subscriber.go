@@ -8,7 +8,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 const (
@@ -20,29 +19,24 @@ const (
 	messageBytes, letterBytes = 96, 32
 )
 
-const errNoRoom resp.Error = "NOTAPPLIED the gateway's clients have as many subscriptions as its memory allows"
-
-var errExchangeFull = command.Errorf("the cluster's subscriptions would exceed the limit of %d bytes of patterns, or of %d channels or %d bytes in one exchange",
-	command.MaxPatternsBytes, command.MaxMembers/2, command.MaxCollectionBytes/2)
-
-// Subscriber is one connection's subscriptions and unread messages. It makes one change at a time: Subscribe, or
-// Unsubscribe and Mute, and then Conclude.
+// Subscriber is one connection's subscriptions and unread messages.
 type Subscriber struct {
 	hub  *Hub
 	wake func()
 
+	// subscriptions are those that it has once every Change is concluded. all has the ones that are being removed too.
 	subscriptions map[command.Topic]*subscription
+	all           map[*subscription]bool
 	// sharded counts the confirmed ones to shard channels, and plain the others.
 	plain, sharded int
-	// pending counts the members that the change still waits for, and refused means that an exchange had no room for one.
-	pending atomic.Int64
-	refused bool
+	// oldest is the change that is to be concluded next, or nil.
+	oldest *Change
 
-	// owed is how much of the mail is from before the last Mute.
 	mail []Letter
-	owed int
-	// early is the mail of subscriptions that the client has not been told of yet. Backlog is the bytes of both.
+	// early is the mail of subscriptions that the client has not been told of yet, and all that has followed that from the same
+	// exchanges, which earlyAt has. Backlog is the bytes of both kinds of mail.
 	early   []Letter
+	earlyAt map[uint64]bool
 	backlog int
 	// place is its index in Hub.behind, while it has a backlog.
 	place int
@@ -54,7 +48,11 @@ type subscription struct {
 	subscriber *Subscriber
 	number     int
 	members    []member
-	confirmed  bool
+	// moving counts the members whose change has yet to take effect, and letters its unread mail.
+	moving, letters int
+	// refused means that an exchange had no room for it.
+	confirmed, refused bool
+	endedBy            *Change
 }
 
 func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(s.Name)) }
@@ -71,112 +69,20 @@ func (m *message) bytes() int { return messageBytes + len(m.Channel) + len(m.Pay
 type Letter struct {
 	Topic *command.Topic
 	*message
+	to *member
 }
 
-// NewSubscriber returns one without subscriptions. Wake is called, with no lock held, when it has mail, is Ready, or is CutOff.
+// NewSubscriber returns one without subscriptions. Wake is called, with no lock held, when it has mail, may Conclude a change, or is CutOff.
 func (h *Hub) NewSubscriber(wake func()) *Subscriber {
-	return &Subscriber{hub: h, wake: wake, subscriptions: map[command.Topic]*subscription{}}
-}
-
-// Subscribe begins to add topics.
-func (s *Subscriber) Subscribe(topics []command.Topic) error {
-	h := s.hub
-	h.mu.Lock()
-	defer h.unlock()
-	needed := 0
-	for _, t := range topics {
-		if needed += len(t.Exchanges()) * (MemberBytes + len(t.Name)); h.subscribed+needed > h.options.SubscribedBytes {
-			return errNoRoom
-		}
-	}
-	var added []*subscription
-	for _, t := range topics {
-		if s.subscriptions[t] != nil || s.CutOff() {
-			continue
-		}
-		exchanges := t.Exchanges()
-		h.made++
-		sub := &subscription{Topic: t, subscriber: s, number: h.made, members: make([]member, len(exchanges))}
-		s.subscriptions[t], h.subscribed, added = sub, h.subscribed+sub.bytes(), append(added, sub)
-		for i, exchange := range exchanges {
-			sub.members[i].subscription = sub
-			h.feedAt(exchange).join(&sub.members[i])
-		}
-	}
-	stepFeeds(added)
-	return nil
-}
-
-// Unsubscribe begins to remove topics. It is Ready once all that was published to them before is in the mailbox.
-func (s *Subscriber) Unsubscribe(topics []command.Topic) { s.leave(topics, leaving) }
-
-// Mute follows Unsubscribe, Ready or not. No more mail comes for the topics.
-func (s *Subscriber) Mute(topics []command.Topic) { s.leave(topics, gone) }
-
-// Flushed reports whether the mail from before Mute has been taken.
-func (s *Subscriber) Flushed() bool {
-	s.hub.mu.Lock()
-	defer s.hub.unlock()
-	return min(s.owed, len(s.mail)) <= 0
-}
-
-func (s *Subscriber) leave(topics []command.Topic, next stage) {
-	s.hub.mu.Lock()
-	defer s.hub.unlock()
-	leavers := s.having(topics)
-	for _, sub := range leavers {
-		for i := range sub.members {
-			sub.members[i].become(next)
-		}
-	}
-	s.owed = len(s.mail)
-	stepFeeds(leavers)
-}
-
-func (s *Subscriber) having(topics []command.Topic) (subs []*subscription) {
-	for _, t := range topics {
-		if sub := s.subscriptions[t]; sub != nil {
-			subs = append(subs, sub)
-		}
-	}
-	return subs
+	return &Subscriber{hub: h, wake: wake, subscriptions: map[command.Topic]*subscription{}, all: map[*subscription]bool{}, earlyAt: map[uint64]bool{}}
 }
 
 func stepFeeds(subs []*subscription) {
 	for _, sub := range subs {
-		for i := range sub.members {
+		for i := 0; sub != nil && i < len(sub.members); i++ {
 			sub.members[i].topic.feed.step()
 		}
 	}
-}
-
-// Ready reports whether the exchanges have saved the change.
-func (s *Subscriber) Ready() bool { return s.pending.Load() == 0 }
-
-// Conclude ends a change, and returns for each of its topics how many subscriptions the client then has of that sort.
-// An error means that none was added.
-func (s *Subscriber) Conclude(topics []command.Topic, subscribing bool) (counts []int, err error) {
-	s.hub.mu.Lock()
-	defer s.hub.unlock()
-	defer stepFeeds(s.having(topics))
-	for _, t := range topics {
-		switch sub := s.subscriptions[t]; {
-		case sub == nil || (subscribing && sub.confirmed):
-		case subscribing && !s.refused:
-			sub.confirmed = true
-			s.count(t.Kind, 1)
-		default:
-			s.drop(sub)
-		}
-		counts = append(counts, s.count(t.Kind, 0))
-	}
-	if s.refused {
-		s.release(s.early)
-		s.early, s.refused = nil, false
-		return nil, errExchangeFull
-	}
-	s.mail, s.early = append(s.mail, s.early...), nil
-	return counts, nil
 }
 
 // count changes and returns the number of confirmed subscriptions that Redis reports along with one of some kind.
@@ -201,12 +107,20 @@ func (s *Subscriber) Subscribed() bool {
 	return s.Count(command.Channel)+s.Count(command.ShardChannel) > 0
 }
 
-// Topics returns those of a kind, oldest first.
+// Any reports whether a function holds for some topic that it may yet get mail for.
+func (s *Subscriber) Any(holds func(command.Topic) bool) bool {
+	s.hub.mu.Lock()
+	subs := s.inOrder()
+	s.hub.unlock()
+	return slices.ContainsFunc(subs, func(sub *subscription) bool { return holds(sub.Topic) })
+}
+
+// Topics returns those of a kind that are not being removed, oldest first.
 func (s *Subscriber) Topics(kind command.TopicKind) (topics []command.Topic) {
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
 	for _, sub := range s.inOrder() {
-		if sub.Kind == kind {
+		if sub.Kind == kind && sub.endedBy == nil {
 			topics = append(topics, sub.Topic)
 		}
 	}
@@ -214,14 +128,19 @@ func (s *Subscriber) Topics(kind command.TopicKind) (topics []command.Topic) {
 }
 
 func (s *Subscriber) inOrder() []*subscription {
-	return slices.SortedFunc(maps.Values(s.subscriptions), byAge)
+	return slices.SortedFunc(maps.Keys(s.all), byAge)
 }
 
 func byAge(a, b *subscription) int { return cmp.Compare(a.number, b.number) }
 
 // drop ends a subscription at once. Its feeds must then take a step.
 func (s *Subscriber) drop(sub *subscription) {
-	delete(s.subscriptions, sub.Topic)
+	if !s.all[sub] {
+		return
+	}
+	if delete(s.all, sub); sub.endedBy == nil {
+		delete(s.subscriptions, sub.Topic)
+	}
 	if s.hub.subscribed -= sub.bytes(); sub.confirmed {
 		s.count(sub.Kind, -1)
 	}
@@ -254,10 +173,10 @@ func (s *Subscriber) CutOff() bool { return s.cut.Load() }
 func (s *Subscriber) cutOff() {
 	s.cut.Store(true)
 	s.empty()
-	s.hub.woken = append(s.hub.woken, s)
+	s.hub.wake(s)
 }
 
-func (s *Subscriber) post(sub *subscription, m *message) {
+func (s *Subscriber) post(to *member, m *message) {
 	h := s.hub
 	if s.backlog == 0 {
 		s.place, h.behind = len(h.behind), append(h.behind, s)
@@ -266,16 +185,24 @@ func (s *Subscriber) post(sub *subscription, m *message) {
 		h.unread += m.bytes()
 	}
 	h.unread, s.backlog = h.unread+letterBytes, s.backlog+m.bytes()
-	if !sub.confirmed {
-		s.early = append(s.early, Letter{&sub.Topic, m})
-	} else if s.mail = append(s.mail, Letter{&sub.Topic, m}); len(s.mail) == 1 {
-		h.woken = append(h.woken, s)
+	to.letters++
+	s.file(Letter{&to.Topic, m, to})
+}
+
+// file puts a letter with the mail or the early mail.
+func (s *Subscriber) file(l Letter) {
+	exchange, awaited := l.to.topic.feed.Exchange, s.oldest != nil && l.to.endedBy == s.oldest
+	if !l.to.confirmed || (s.earlyAt[exchange] && !awaited) {
+		s.early, s.earlyAt[exchange] = append(s.early, l), true
+	} else if s.mail = append(s.mail, l); len(s.mail) == 1 {
+		s.hub.wake(s)
 	}
 }
 
 func (s *Subscriber) release(letters []Letter) {
 	h := s.hub
 	for _, l := range letters {
+		l.to.letters--
 		if l.readers--; l.readers == 0 {
 			h.unread -= l.bytes()
 		}
@@ -301,6 +228,6 @@ func (s *Subscriber) Take(fits func(bytes int) bool) (letters []Letter, more boo
 	}
 	letters = slices.Clone(s.mail[:n])
 	s.release(letters)
-	s.mail, s.owed = fifo.Drop(s.mail, n), s.owed-n
+	s.mail = fifo.Drop(s.mail, n)
 	return letters, len(s.mail) > 0
 }

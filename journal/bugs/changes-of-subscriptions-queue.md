@@ -1,0 +1,15 @@
+# Celery's `get()` hung, since a message overtook its `SUBSCRIBE`
+
+**Found by** a model tester, on real processes of `92107043`.
+
+**How it showed.** After the results of 100 tasks, the next task ran and its result was stored, but `get()` never returned.
+
+**Cause.** A connection made one change of subscriptions at a time, and each is a saved write. Celery sends an `UNSUBSCRIBE` for each result without waiting, so its next `SUBSCRIBE` was 100 writes behind. Even a lone `SUBSCRIBE` could lose to a `PUBLISH` that reached the gateway later.
+
+**Fix.** Every change begins at once, and they are confirmed in order (`pubsub.Change`). A gateway's later writes to an exchange wait for the write that carries a new subscription.
+
+**Still open.** A message can overtake an unconfirmed `SUBSCRIBE` if it comes through another gateway or from a script, or if the subscription's first write fails in a stall.
+
+**Cost.** A `PUBLISH` waits for up to two writes while a client of its gateway subscribes at the same exchange. That was not measured.
+
+**Test.** `TestChangesOfSubscriptionsDoNotQueueBehindEachOther` took 7 rounds, and now at most 2. `TestAMessageDoesNotOvertakeASubscribeAtItsGateway`, `celery_result_hangs.py`, and for what is open, `TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway`.
