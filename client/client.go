@@ -141,8 +141,11 @@ type batch struct {
 func (c *Client) admit(b *batch, words []string) (command.Args, error) {
 	args := command.Words(words...)
 	spec, err := command.Find(args)
+	if err == nil {
+		err = spec.CheckFormat(c.backend.Format())
+	}
 	if err == nil && spec.Has(command.Wraps) {
-		err = c.admitOnce(args)
+		err = admitOnce(args)
 	}
 	var block *command.Block
 	if err == nil {

@@ -4,14 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // Once returns a client for one write or transaction, which carries a token. However often that request is made, by any
 // client or through any gateway, it applies once and gets its first reply. So it may be repeated after [ErrUnknown].
 // [ErrNotApplied] then speaks only of that repeat.
-// Another request on the same hash tags with that token fails with the code TOKENUSED. [ErrConflict] leaves the token unused.
+// Another request on the same hash tags with that token fails with the code TOKENUSED. [ErrConflict] or an exceeded limit leaves the token unused.
 //
 // The token is remembered for keep after the request has run. Zero means ten minutes. Reads do not carry it.
 func (c *Client) Once(token string, keep time.Duration) *Client {
@@ -24,19 +23,22 @@ func (c *Client) Once(token string, keep time.Duration) *Client {
 
 // withToken wraps a write in the client's ONCE, if it has one.
 func (c *Client) withToken(words []string) []string {
-	if c.once != nil && len(words) > 0 {
-		if spec := command.Lookup([]byte(words[0])); spec != nil && spec.Has(command.Write) {
-			return slices.Concat(c.once, words)
-		}
+	if c.once != nil && isWrite(words) {
+		return slices.Concat(c.once, words)
 	}
 	return words
 }
 
-// admitOnce checks a ONCE that has passed command.Find. An older node would run a transaction without its token.
-func (c *Client) admitOnce(args command.Args) error {
-	if c.backend.Format() < cluster.Format6 {
-		return command.ErrNoTokens
+func isWrite(words []string) bool {
+	if len(words) == 0 {
+		return false
 	}
+	spec := command.Lookup([]byte(words[0]))
+	return spec != nil && spec.Has(command.Write)
+}
+
+// admitOnce checks a ONCE that has passed command.Find.
+func admitOnce(args command.Args) error {
 	if o, _ := command.ParseOnce(args); len(o.Command) > 0 && command.Is(o.Command[0], "evalsha") {
 		return command.Errorf("'evalsha' works only through a gateway")
 	}

@@ -48,3 +48,16 @@ func TestACommitWithATokenGetsItsFirstReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionOfReadsCarriesNoToken(t *testing.T) {
+	c := InMemory().Once("order", 0)
+	if _, err := c.Transaction(t.Context(), []string{"get", "n"}); err != nil {
+		t.Fatal(err)
+	}
+	if n, err := c.IncrBy(t.Context(), "n", 5); n != 5 || err != nil {
+		t.Errorf("the write got %d, %v", n, err)
+	}
+	if replies, err := c.Transaction(t.Context(), []string{"get", "n"}); fmt.Sprint(replies) != "[5]" || err != nil {
+		t.Errorf("the second read got %v, %v", replies, err)
+	}
+}

@@ -37,7 +37,7 @@ func (c *Client) Watch(ctx context.Context, keys ...string) (*Watch, error) {
 // Commit is Transaction, but fails with ErrConflict if a watched key has changed.
 func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error) {
 	asked := len(commands)
-	if w.client.once != nil {
+	if w.client.once != nil && slices.ContainsFunc(commands, isWrite) {
 		commands = append(slices.Clip(commands), w.client.once)
 	}
 	b, encoded := w.batch, make([][]byte, len(commands))

@@ -45,3 +45,32 @@ func TestADateThatIsYetToComeIsNotPastOnAShardWhoseLogIsAhead(t *testing.T) {
 		m.skew = 0
 	}
 }
+
+// timeRisesAfterAStep reports whether TIME does so, under the same leader and the next, when the date is set back.
+func timeRisesAfterAStep(t *testing.T, back cluster.Millis) bool {
+	w, told := newStory(t), []string(nil)
+	tell := func(machine string, lines ...string) {
+		w.narrate(": 1", append(lines, "send "+machine+" EVAL return(string.format('%d%06d',1e10+redis.call('time')[1],redis.call('time')[2])) 0")...)
+		told = append(told, w.narration.String())
+	}
+	tell("1", "cluster 5 5")
+	for _, m := range w.machines {
+		m.lead = -back
+	}
+	tell("1")
+	tell("2", "crash 1", "wait 1s")
+	return told[0] < told[1] && told[1] < told[2]
+}
+
+func TestTimeRisesWhenTheDateIsSetBack(t *testing.T) {
+	if !timeRisesAfterAStep(t, 5000) {
+		t.Error("TIME went back")
+	}
+}
+
+func TestOpenBugTimeGoesBackWithALargeStepOfTheDate(t *testing.T) {
+	if timeRisesAfterAStep(t, 3600_000) {
+		t.Fatal("this bug no longer shows: make the test a plain one")
+	}
+	t.Skip("open bug: TIME follows a date that is set back by an hour")
+}

@@ -2,7 +2,9 @@ package command
 
 import (
 	"slices"
+	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
@@ -23,11 +25,13 @@ type Run struct {
 	Allowance, Whole int
 	// Echoes lets earlier replies stand in for those that a script lacks. That finds all the keys of a loop, but misleads other scripts.
 	Echoes bool
+	// Age is the time in which the image was fetched.
+	Age time.Duration
 }
 
 // RunBody returns a read whose reply is for Computed, unless it is Changed. It needs cluster.Format6, and waits for no lock.
 func (s *Share) RunBody(r *Run) []byte {
-	numbers := codec.AppendUints(nil, codec.Flag(r.Write), uint64(s.ReplyLimit), uint64(r.Allowance), uint64(r.Whole), codec.Flag(r.Echoes))
+	numbers := codec.AppendUints(nil, codec.Flag(r.Write), uint64(s.ReplyLimit), uint64(r.Allowance), uint64(r.Whole), codec.Flag(r.Echoes), uint64(r.Age.Milliseconds()))
 	return Append(AppendHeader(nil, r.Proto, Whole), []byte("_run"), numbers, r.Versions, r.Image, s.commands)
 }
 
@@ -36,7 +40,11 @@ func runBeside(x *request, args Args) error {
 	r, versions := codec.NewReader(args[1]), Versions(args[2])
 	size := func() int { return int(min(r.Uint(), MaxReplyBytes)) }
 	write, replyLimit, allowance, whole, echoes := r.Bool(), size(), size(), size(), r.Bool()
-	m, err := decodeImage(args[3], x.Format)
+	spread := anySpread
+	if r.More() { // release 92107043 neither sends an age, nor heeds one
+		spread = cluster.Millis(r.Uint()) + nodeSpread
+	}
+	m, err := decodeImage(args[3], x.Format, spread)
 	if err != nil || r.Err() != nil {
 		return errMalformed
 	}

@@ -77,7 +77,7 @@ func publish(kind TopicKind) func(*request, Args) error {
 }
 
 // ErrTopicSize is the reply to a name that is too long.
-var ErrTopicSize = Errorf("the name exceeds the limit of %d bytes for a channel, or %d for a pattern", MaxKeyBytes-1, MaxPatternBytes)
+var ErrTopicSize = pastLimit("the name exceeds the limit of %d bytes for a channel, or %d for a pattern", MaxKeyBytes-1, MaxPatternBytes)
 
 // Subscribers counts those of some channels, through all gateways.
 func (k Keyspace) Subscribers(kind TopicKind, channels Args) ([]int64, error) {

@@ -15,7 +15,7 @@ import (
 const MaxComputedBytes = 12 << 20
 
 // ErrComputedSize is the reply to a transaction past that limit.
-var ErrComputedSize = Errorf("a script or command on keys of several shards exceeds the limit of %d bytes read or written: give the keys one {tag}", MaxComputedBytes)
+var ErrComputedSize = pastLimit("a script or command on keys of several shards exceeds the limit of %d bytes read or written: give the keys one {tag}", MaxComputedBytes)
 
 // Computed is what commands have done on an image.
 type Computed struct {

@@ -43,8 +43,11 @@ func LeadArgs() Args { return Args{[]byte("_lead")} }
 
 func tellLead(x *request, _ Args) error { return x.integer(int64(x.Lead)) }
 
-// An image may span cells, whose running times can differ by any amount. Shards with the same lead have the same
-// scale, and those like the first share the image's own time, which is the latest of theirs. Any other keeps its own.
+// An image may span cells, whose running times can differ by any amount. A shard has the first one's scale if it has the same lead,
+// and a time that differs by no more than the fetching took. Those share the image's own time, which is the latest of theirs. Any other keeps its own.
+
+// nodeSpread is more than the nodes of a cell differ by. With anySpread only the leads count.
+const nodeSpread, anySpread cluster.Millis = 250, math.MaxInt64
 
 // Shifts has how far a shard's time is ahead of an image's, by the shard's first hash. Most are left out, being zero.
 type Shifts map[uint64]cluster.Millis
@@ -66,17 +69,17 @@ func (s Shifts) Told(hash uint64, t eval.Micros) eval.Micros {
 func (m *image) setTimes() (earliest cluster.Millis) {
 	earliest = math.MaxInt64
 	for _, s := range m.shards {
-		if s.lead == m.lead {
+		if !s.apart {
 			m.now, earliest = max(m.now, s.now), min(earliest, s.now)
 		}
 	}
 	m.shifts = Shifts{}
 	for _, s := range m.shards {
-		if s.lead != m.lead {
+		if s.apart {
 			m.shifts[s.first] = s.now - m.now
 		}
 	}
-	return earliest
+	return min(earliest, m.now)
 }
 
 // enter has commands on an image go by the time of the shard with some hash, until they come to another.

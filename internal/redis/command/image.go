@@ -100,9 +100,12 @@ func (m *image) tell() eval.Micros {
 type shardState struct {
 	first, stamp uint64
 	now, lead    cluster.Millis
+	// apart means that its time is on another scale than the first shard's.
+	apart bool
 }
 
-func decodeImage(b []byte, format cluster.Format) (*image, error) {
+// decodeImage takes how far the times of one cell's shards can differ in it.
+func decodeImage(b []byte, format cluster.Format, spread cluster.Millis) (*image, error) {
 	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, size: len(b)}
 	var spans []rows.Span
 	asked, found := map[uint64]bool{}, false
@@ -110,14 +113,15 @@ func decodeImage(b []byte, format cluster.Format) (*image, error) {
 	for r.More() {
 		switch r.Uint() {
 		case imageShard:
-			s := shardState{r.Uint(), r.Uint(), cluster.Millis(r.Uint()), cluster.Millis(r.Int())}
+			s := shardState{first: r.Uint(), stamp: r.Uint(), now: cluster.Millis(r.Uint()), lead: cluster.Millis(r.Int())}
 			if format < cluster.Format6 {
 				s.lead = 0 // earlier releases put a time there
 			}
 			if len(m.shards) == 0 {
-				m.lead = s.lead
+				m.now, m.lead = s.now, s.lead
 			}
-			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !found && !asked[s.first] && s.lead == m.lead {
+			s.apart = s.lead != m.lead || max(s.now-m.now, m.now-s.now) > spread
+			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !found && !asked[s.first] && !s.apart {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
 			}
 			m.shards = append(m.shards, s)

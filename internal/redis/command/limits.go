@@ -64,15 +64,15 @@ const (
 
 // Errors for input past a limit.
 var (
-	ErrReplySize   = Errorf("the reply exceeds the limit of %d bytes", MaxReplyBytes)
-	ErrRequestSize = Errorf("the request exceeds the limit of %d arguments or %d bytes", MaxArgs, MaxRequestBytes)
+	ErrReplySize   = pastLimit("the reply exceeds the limit of %d bytes", MaxReplyBytes)
+	ErrRequestSize = pastLimit("the request exceeds the limit of %d arguments or %d bytes", MaxArgs, MaxRequestBytes)
 
-	errKeySize        = Errorf("the key, field or member exceeds the limit of %d bytes", MaxKeyBytes)
-	errValueSize      = Errorf("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
+	errKeySize        = pastLimit("the key, field or member exceeds the limit of %d bytes", MaxKeyBytes)
+	errValueSize      = pastLimit("string exceeds maximum allowed size of %d bytes", MaxValueBytes)
 	errCollectionSize = errPastLimits(MaxMembers, MaxCollectionBytes)
-	errWork           = Errorf("the request exceeds the limit of %d rows touched, or of %d rows or %d bytes written", maxWork, maxChanges, eval.MaxChangeBytes)
-	errLocks          = Errorf("a transaction across shards exceeds the limit of %d keys, or %d bytes of their names, in one shard", maxLocks, maxLockBytes)
-	errMemory         = Errorf("the request exceeds the limit of %d bytes of memory", maxMemory)
+	errWork           = pastLimit("the request exceeds the limit of %d rows touched, or of %d rows or %d bytes written", maxWork, maxChanges, eval.MaxChangeBytes)
+	errLocks          = pastLimit("a transaction across shards exceeds the limit of %d keys, or %d bytes of their names, in one shard", maxLocks, maxLockBytes)
+	errMemory         = pastLimit("the request exceeds the limit of %d bytes of memory", maxMemory)
 )
 
 // memberBytes is what counts toward MaxCollectionBytes. It leaves out the structure of the
@@ -97,7 +97,7 @@ func limitsOf(family kind) (members, bytes int) {
 }
 
 func errPastLimits(members, bytes int) error {
-	return Errorf("the key would exceed the limit of %d members or %d bytes", members, bytes)
+	return pastLimit("the key would exceed the limit of %d members or %d bytes", members, bytes)
 }
 
 // checkSize refuses a change that grows a collection past a limit. One that is past it
@@ -118,6 +118,11 @@ func (c *collection) checkSize() error {
 // Errorf returns an error reply with the generic code.
 func Errorf(format string, args ...any) error {
 	return resp.Error("ERR " + fmt.Sprintf(format, args...))
+}
+
+// pastLimit is Errorf for a resp.Refusal.
+func pastLimit(format string, args ...any) error {
+	return resp.Refusal("ERR " + fmt.Sprintf(format, args...))
 }
 
 // ArityError says that a command has too many or too few arguments.

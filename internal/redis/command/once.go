@@ -10,6 +10,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
@@ -45,7 +46,7 @@ const (
 
 var (
 	errTokenSize    = Errorf("a token has 1 to %d bytes", MaxTokenBytes)
-	errRecordedSize = Errorf("the reply to a request with a token exceeds the limit of %d bytes; the request changed nothing", MaxRecordedBytes)
+	errRecordedSize = pastLimit("the reply to a request with a token exceeds the limit of %d bytes; the request changed nothing", MaxRecordedBytes)
 )
 
 // Once is a parsed "ONCE token [EX seconds | PX ms] [command ...]".
@@ -136,9 +137,10 @@ func once(x *request, args Args) error {
 		return errTokenAlone
 	}
 	return o.apply(x, false, []Args{o.Command}, func() (bool, error) {
-		spec := Lookup(o.Command[0])
-		x.answer(spec, o.Command)
-		return spec.Name != "evalsha", nil // a library answers NOSCRIPT by sending the source
+		if err := try(x, Lookup(o.Command[0]), o.Command); resp.IsRefusal(err) {
+			return false, err
+		}
+		return true, nil
 	})
 }
 
@@ -150,9 +152,10 @@ func transactionOnce(encoded [][]byte) (found *Once, others []Args, err error) {
 	}) {
 		return nil, nil, nil
 	}
+	var sources Sources
 	for _, b := range encoded {
-		switch args := firstIn(b); {
-		case args == nil:
+		switch args, _, err := sources.read(b, nil); {
+		case err != nil:
 			return nil, nil, errMalformed
 		case !standsAlone(args):
 			others = append(others, args)
@@ -188,6 +191,9 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	h, err := o.find(x, commands)
 	if err != nil {
 		return err
+	}
+	if x.Lane < eval.Large && sizeOf(commands) > lightBytes { // with the sources that they repeat
+		return x.needs(eval.Large)
 	}
 	expiry, _ := x.expiryOf(o.life, o.unit) // by the time of the record's shard
 	digest, start := digestOf(x.db, transaction, commands), len(x.out)
@@ -243,6 +249,13 @@ func (o *Once) find(x *request, commands []Args) (first head, err error) {
 		}
 	}
 	return first, nil
+}
+
+func sizeOf(commands []Args) (size int) {
+	for _, args := range commands {
+		size += EncodedLen(args)
+	}
+	return size
 }
 
 // digestOf tells one request from another. A script counts as its SHA-1, since only some gateways may know its source.

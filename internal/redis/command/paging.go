@@ -27,7 +27,7 @@ func (s *Share) PagedBody(proto resp.Proto, write bool, image []byte, rounds int
 
 // runPaged is "_compute write image commands rounds".
 func runPaged(x *request, args Args) error {
-	m, err := decodeImage(args[2], x.Format)
+	m, err := decodeImage(args[2], x.Format, anySpread)
 	rounds, counted := resp.ParseInt(args[4])
 	if err != nil || !counted {
 		return errMalformed

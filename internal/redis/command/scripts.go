@@ -61,7 +61,7 @@ func getScript(x *request, args Args) error {
 }
 
 // unknownScript is EVALSHA, which reaches a shard only if the gateway found no source.
-func unknownScript(*request, Args) error { return resp.Error("NOSCRIPT No matching script.") }
+func unknownScript(*request, Args) error { return resp.Refusal("NOSCRIPT No matching script.") }
 
 func (x *request) engine() scripting.Engine {
 	if x.scripts == nil {
@@ -90,6 +90,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			defer func() { x.tether.on = false }()
 		}
 		start, proto, trial := len(x.out), x.proto, rehearsal{}
+		var lastCall error
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: source, Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
@@ -98,10 +99,10 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 				}
 				x.out, x.proto = x.out[:start], call.Proto
 				spec, err := findForScript(call.Args, !call.NoWrites, rights)
-				if err = cmp.Or(err, x.exceeded()); err != nil {
-					return resp.AppendError(nil, err)
+				if lastCall = cmp.Or(err, x.exceeded()); lastCall != nil {
+					return resp.AppendError(nil, lastCall)
 				}
-				x.answer(spec, call.Args)
+				lastCall = try(x, spec, call.Args)
 				if x.image() != nil {
 					return trial.follow(x, loopStep{spec, call.Args}, x.out[start:])
 				}
@@ -117,6 +118,8 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		x.work += steps / stepsPerWork
 		if errors.Is(err, scripting.ErrNotLight) {
 			return x.needs(eval.Long)
+		} else if err != nil && resp.IsRefusal(lastCall) {
+			return resp.Refusal(err.Error())
 		}
 		return err
 	}

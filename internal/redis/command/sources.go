@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
@@ -37,4 +38,63 @@ func evalNumbered(x *request, args Args) error {
 		x.work -= len(x.sharing.sources[number]) / sourceBytesPerWork // it is compiled by now
 	}
 	return x.run(lookup([]byte("eval")), append(Args{[]byte("eval"), x.sharing.sources[number]}, args[2:]...))
+}
+
+// sameSource starts a transaction's command whose source is left empty. Its number follows, and then the command.
+const sameSource = "_same"
+
+// Sources has those of a transaction's scripts, so that it too carries each once.
+type Sources struct {
+	// The one that encodes has numbers, and the one that reads a list.
+	numbers map[string]int
+	list    [][]byte
+	count   int
+}
+
+// sourceAt returns which of a command's words is a script's source, or zero.
+func sourceAt(args Args) int {
+	eval := args
+	if Is(args[0], "once") {
+		o, _ := ParseOnce(args)
+		eval = o.Command
+	}
+	if len(eval) < 2 || (!Is(eval[0], "eval") && !Is(eval[0], "eval_ro")) {
+		return 0
+	}
+	return len(args) - len(eval) + 1
+}
+
+// Encode returns the transaction's next command, for a cluster in some format.
+func (s *Sources) Encode(args Args, format cluster.Format) []byte {
+	at := sourceAt(args)
+	if at == 0 {
+		return Append(nil, args...)
+	}
+	if number, known := s.numbers[string(args[at])]; known && format >= cluster.Format7 {
+		return Append(nil, slices.Concat(Args{[]byte(sameSource), codec.AppendUints(nil, uint64(number))}, args[:at], Args{nil}, args[at+1:])...)
+	} else if s.numbers == nil {
+		s.numbers = map[string]int{}
+	}
+	s.numbers[string(args[at])], s.count = s.count, s.count+1
+	return Append(nil, args...)
+}
+
+// read undoes Encode, reusing the memory of args. Repeated is the bytes that were left out.
+func (s *Sources) read(encoded []byte, args Args) (_ Args, repeated int, err error) {
+	r := codec.NewReader(encoded)
+	if args, err = readArgs(&r, args); err != nil {
+		return nil, 0, err
+	} else if len(args) < 3 || !Is(args[0], sameSource) {
+		if at := sourceAt(args); at > 0 {
+			s.list = append(s.list, args[at])
+		}
+		return args, 0, nil
+	}
+	r, args = codec.NewReader(args[1]), args[2:]
+	number, at := r.Uint(), sourceAt(args)
+	if at == 0 || number >= uint64(len(s.list)) {
+		return nil, 0, errMalformed
+	}
+	args[at] = s.list[number]
+	return args, len(args[at]), nil
 }

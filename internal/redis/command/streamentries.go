@@ -14,7 +14,7 @@ import (
 // Valkey packs entries in runs of this many entries or bytes. So do our files for it, and "~" trims whole runs.
 const runEntries, runBytes = 100, 4096
 
-var errEntrySize = Errorf("the entry's fields and values together exceed the limit of %d bytes", MaxValueBytes)
+var errEntrySize = pastLimit("the entry's fields and values together exceed the limit of %d bytes", MaxValueBytes)
 
 // held returns the ranks of all entries.
 func (s *stream) held() rankRange {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"iter"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -38,7 +39,7 @@ func (x *request) fieldsLeft(h *head) uint64 {
 }
 
 // Transaction returns a command that replies as EXEC does. It takes the tokens
-// of watched keys, joined, and commands that were each encoded with Append.
+// of watched keys, joined, and commands that were each encoded with Append, or all by one Sources.
 func Transaction(tokens []byte, commands [][]byte) Args {
 	return append(Args{[]byte("_exec"), tokens}, commands...)
 }
@@ -68,13 +69,13 @@ func WatchedRow(token []byte) []byte {
 
 // exec is "_exec watches command...". A ONCE comes before the watches, which its first run may have broken.
 func exec(x *request, args Args) error {
+	o, others, err := transactionOnce(args[2:])
 	run := func() (bool, error) {
 		if same, err := watchesHold(x, args[1]); !same {
 			return false, err
 		}
-		return true, runQueued(x, args[2:])
+		return true, runQueued(x, args[2:], o != nil)
 	}
-	o, others, err := transactionOnce(args[2:])
 	if o != nil {
 		return o.apply(x, true, others, run)
 	} else if err == nil {
@@ -105,22 +106,31 @@ func watchesHold(x *request, tokens []byte) (bool, error) {
 	return true, nil
 }
 
-func runQueued(x *request, commands [][]byte) error {
+// Discarded returns the error of an EXEC that has had no effect, because of another.
+func Discarded(cause error) error {
+	return resp.Error("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(cause.Error(), "ERR "))
+}
+
+// runQueued runs a transaction's commands. If it has a token, one that is refused fails them all, since no repeat could make up for it.
+func runQueued(x *request, commands [][]byte, hasToken bool) error {
 	x.out = resp.AppendArray(x.out, len(commands))
 	var queued Args
+	var sources Sources
 	for _, encoded := range commands {
-		var err error
-		r := codec.NewReader(encoded)
-		if queued, err = readArgs(&r, queued); err != nil {
+		args, repeated, err := sources.read(encoded, queued)
+		if queued = args; err != nil {
 			return err
 		}
+		x.work -= repeated / sourceBytesPerWork // it is compiled by now
 		if standsAlone(queued) {
 			_ = x.ok()
 			continue
 		}
-		x.answer(Lookup(queued[0]), queued)
+		failure := try(x, Lookup(queued[0]), queued)
 		if err := x.exceeded(); err != nil {
 			return err
+		} else if hasToken && resp.IsRefusal(failure) {
+			return Discarded(failure)
 		}
 	}
 	return nil

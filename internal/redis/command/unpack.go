@@ -21,8 +21,10 @@ func Unpack(body []byte) (u Unpacked) {
 		return u
 	}
 	u.Exec, u.Watches = true, args[1]
+	var sources Sources
 	for _, encoded := range args[2:] {
-		u.Commands = append(u.Commands, firstIn(encoded))
+		queued, _, _ := sources.read(encoded, nil)
+		u.Commands = append(u.Commands, queued)
 	}
 	return u
 }

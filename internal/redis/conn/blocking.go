@@ -37,8 +37,6 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 		return err
 	case block == nil:
 		return c.forward(spec, args)
-	case c.shared.Backend.Format() < cluster.Format6:
-		return command.ErrOldNodes
 	}
 	b := &blocker{session: c, spec: spec, args: args, block: block, deadline: Never}
 	c.await(c.pipe.settled, func() {

@@ -1,11 +1,11 @@
 package conn
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -39,7 +39,7 @@ func (c *session) handle(args command.Args) {
 		return
 	}
 	if c.begin(spec); err == nil {
-		err = c.permit(spec, args)
+		err = cmp.Or(c.permit(spec, args), spec.CheckFormat(c.shared.Backend.Format()))
 	}
 	for _, word := range args {
 		c.login.used.RequestBytes += int64(len(word))
@@ -51,8 +51,6 @@ func (c *session) handle(args command.Args) {
 	case err != nil:
 	case c.onlyListens(spec):
 		err = c.answerListener(spec, args)
-	case spec.Group == "pubsub" && c.shared.Backend.Format() < cluster.Format6:
-		err = command.ErrOldNodes
 	case c.tx.unselected && spec.UsesDatabase():
 		err = errUnselected
 	case spec.Has(command.Guarded) && !c.shared.AllowFlush:
@@ -130,7 +128,7 @@ func (c *session) refuse(err error, args command.Args, whole bool) {
 	}
 	if c.tx.open && command.Is(name, "exec") {
 		c.endTransaction()
-		err = resp.Error("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(err.Error(), "ERR "))
+		err = command.Discarded(err)
 	}
 	o.refusal = err
 	c.add(o, nil)

@@ -22,6 +22,8 @@ const (
 	echoBytes = 4 << 10
 )
 
+var shutReply = resp.AppendError(nil, command.ErrShut)
+
 var errReplyDropped = &router.Error{Outcome: router.ErrUnknown, Reason: "the gateway had no memory for the reply"}
 
 // lane is unanswered commands that take effect in order: a connection's queue, or those on one
@@ -263,12 +265,16 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 		return
 	}
 	var last []byte
+	// Once a GET has been left out for a SET that a shut shard refused, it and the reads behind it get another call.
+	again := false
 	for _, o := range l.ops[:l.sent] {
 		if o.echo != nil {
 			if bytes.Equal(last, okReply) {
 				last = resp.AppendBulk(nil, o.echo)
 			}
-			p.answer(o, last) // the value, or the SET's error
+			if again = again || bytes.Equal(last, shutReply); !again {
+				p.answer(o, last) // the value, or why the key cannot be read
+			}
 			continue
 		}
 		if len(replies) == 0 {
@@ -278,7 +284,9 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 		if err != nil {
 			reply, rest = p.shared.failure(err), replies
 		}
-		p.answer(o, reply)
+		if o.write || !again {
+			p.answer(o, reply)
+		}
 		last, replies = reply, rest
 	}
 }

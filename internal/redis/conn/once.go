@@ -1,15 +1,9 @@
 package conn
 
-import (
-	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/redis/command"
-)
+import "github.com/spotkv/spotkv/internal/redis/command"
 
-// routeOnce is route for a ONCE. An older node would run a transaction without its token, so none may reach one.
+// routeOnce is route for a ONCE.
 func (c *session) routeOnce(spec *command.Spec, args command.Args) error {
-	if c.shared.Backend.Format() < cluster.Format6 {
-		return command.ErrNoTokens
-	}
 	o, err := command.ParseOnce(args)
 	if err != nil {
 		return err

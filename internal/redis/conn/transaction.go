@@ -25,6 +25,7 @@ type transaction struct {
 	tags     tags
 	tokens   []byte
 	commands [][]byte
+	sources  command.Sources
 	// selects is the last SELECT among the commands, if any.
 	selects *command.DB
 
@@ -85,7 +86,7 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 	if err := c.admitTags(spec, args); err != nil {
 		return err
 	}
-	encoded := command.Append(nil, args...)
+	encoded := c.tx.sources.Encode(args, c.shared.Backend.Format())
 	if err := c.grow(len(args), len(encoded)); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func isCompiled(text []byte) bool {
 
 func load(text []byte) (*compiled, error) {
 	if len(text) > MaxSourceBytes {
-		return nil, resp.Error(fmt.Sprintf("ERR the script exceeds the limit of %d bytes", MaxSourceBytes))
+		return nil, resp.Refusal(fmt.Sprintf("ERR the script exceeds the limit of %d bytes", MaxSourceBytes))
 	}
 	source := string(text)
 	if script, ok := programs.Get(source); ok {

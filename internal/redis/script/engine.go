@@ -119,9 +119,8 @@ func (e *Engine) Run(run Run) (reply []byte, steps int, err error) {
 	if steps = l.Steps(); limit != nil && run.Light {
 		return nil, steps, ErrNotLight
 	} else if limit != nil {
-		failure = "ERR " + limit.Error() + " "
-	}
-	if failure != "" {
+		return nil, steps, resp.Refusal(fmt.Sprintf("ERR %v script: %s", limit, SHA(run.Source)))
+	} else if failure != "" {
 		return nil, steps, resp.Error(fmt.Sprintf("%sscript: %s", failure, SHA(run.Source)))
 	}
 	return reply, steps, nil

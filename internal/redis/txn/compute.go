@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -43,6 +44,8 @@ type computation struct {
 	// paged means that the cluster is below cluster.Format6.
 	paged bool
 	host  int
+	// fetchedFrom is when it asked for its first keys.
+	fetchedFrom time.Duration
 	// keyRounds counts the rounds that have fetched missed keys, laps those that have asked for rows, and cramped those for which there was too little room.
 	keyRounds, laps, cramped int
 	// missed are the keys that runs have lacked, and lacking the parts whose rows they have.
@@ -53,7 +56,7 @@ type computation struct {
 
 // compute carries out an attempt. It first waits for one part alone, unless that is nil.
 func (a *attempt) compute(first *part) {
-	c := &computation{attempt: a, paged: len(a.items) == 1 && a.items[0].paged && !a.items[0].strayed}
+	c := &computation{attempt: a, fetchedFrom: a.stream.c.mono(), paged: len(a.items) == 1 && a.items[0].paged() && !a.items[0].strayed}
 	c.held = a.locks || (a.write && (c.paged || a.queued || a.conflicts > 0 || first != nil))
 	a.locking, c.image.pieces = c.held, make([]piece, len(a.plan.parts))
 	a.visitAll(first, func(p *part, alone bool) ask { return c.fetch(p, p.keys, alone) }, func() {
@@ -64,6 +67,8 @@ func (a *attempt) compute(first *part) {
 		c.lapHere()
 	})
 }
+
+func (c *computation) age() time.Duration { return c.stream.c.mono() - c.fetchedFrom }
 
 // room is how many bytes an image may have.
 func (c *computation) room() int { return command.MaxComputedBytes - c.plan.all.Size() }
@@ -142,7 +147,7 @@ func (c *computation) run(at int, blind bool) ask {
 	if c.paged {
 		body = c.plan.all.PagedBody(c.items[0].Proto, c.write, c.image.encodeAll(), c.laps)
 	} else {
-		r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states, Echoes: c.loops()}
+		r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states, Echoes: c.loops(), Age: c.age()}
 		if !blind {
 			r.Image = c.image.encodeFor(at, c.host, c.room())
 		}
@@ -159,7 +164,8 @@ func (c *computation) run(at int, blind bool) ask {
 // loops reports whether the commands have lacked rows so often that they seem to be in a loop.
 func (c *computation) loops() bool { return c.keyRounds+c.laps >= 2 }
 
-func (c *computation) wanted() int { return grown(firstAllowance, c.laps) }
+// wanted is a run's allowance. A run ends where that does, so it grows with the rounds of keys too, or each would find only a few more.
+func (c *computation) wanted() int { return grown(firstAllowance, max(c.laps, c.keyRounds-1)) }
 
 // grown returns a number of bytes that is eight times as large with each lap.
 func grown(first, laps int) int { return min(first<<(3*min(laps, 3)), command.MaxComputedBytes) }

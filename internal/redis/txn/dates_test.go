@@ -46,3 +46,20 @@ func TestCommandsAcrossCellsGoByEachKeysOwnTime(t *testing.T) {
 		w.settled()
 	})
 }
+
+// One cell was founded by wrong clocks, so its running time differs and its lead does not.
+func TestAScriptTakesNoOtherCellsTimeThoughTheirLeadsAgree(t *testing.T) {
+	for wrong := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 2)
+			k := w.keysApart(2)
+			w.cluster.Shard(w.shardOf(k[wrong])).Skew = time.Hour
+			w.want(one("eval", "for _, k in ipairs(KEYS) do redis.call('set', k, 'x', 'px', 3000) end return 1", "2", k[0], k[1]), "1")
+			w.want(one("pttl", k[0]), "3000")
+			if w.want(one("pttl", k[1]), "3000"); !t.Failed() {
+				w.want(one("eval", "return redis.call('exists', KEYS[1], KEYS[2])", "2", k[0], k[1]), "2")
+			}
+			w.settled()
+		})
+	}
+}

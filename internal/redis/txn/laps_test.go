@@ -1,10 +1,14 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
@@ -23,6 +27,36 @@ func TestRowsThatTakeSeveralLapsAreAllSeen(t *testing.T) {
 			const script = "local n = 0 for i = 1, 50 do n = n + redis.call('srem', KEYS[1], redis.call('zrange', KEYS[2], -9 * i, -9 * i)[1]) end return n"
 			w.want(one("eval", script, "2", k[0], k[2]), "50")
 			w.checkTotals()
+		})
+	}
+}
+
+func TestALoopOverManyUndeclaredKeysTakesFewRounds(t *testing.T) {
+	const script = `local ids = redis.call('zrange', KEYS[1], 0, -1)
+		for _, id in ipairs(ids) do
+			if redis.call('exists', id .. ':lock') == 0 and (redis.call('hget', id, 'ended') or '0') < '9' then
+				redis.call('zrem', KEYS[1], id)
+				redis.call('del', id)
+				redis.call('del', id .. ':logs')
+			end
+		end
+		return #ids`
+	for _, jobs := range []int{1000, 5000} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 64)
+			for i := range jobs {
+				w.want(one("hset", fmt.Sprint(i), "ended", "1"), "1")
+				w.want(one("zadd", "done", fmt.Sprint(i), fmt.Sprint(i)), "1")
+			}
+			w.fault = func(router.Call, *wire.Step) (bool, error) { time.Sleep(time.Millisecond); return false, nil }
+			began := time.Now()
+			w.want(one("eval", script, "1", "done"), fmt.Sprint(jobs))
+			if rounds := time.Since(began).Milliseconds(); rounds > 25 {
+				t.Errorf("%d jobs took %d rounds", jobs, rounds)
+			}
+			if keys := w.checkTotals(); keys != 0 {
+				t.Errorf("%d keys are left", keys)
+			}
 		})
 	}
 }

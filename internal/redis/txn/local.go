@@ -54,7 +54,7 @@ func (c *computation) lapHere() {
 		return
 	}
 	result, err := c.plan.all.Computed(c.stream.c.local.evaluate(c.stream.c.mono, func() []byte {
-		return c.plan.all.RunBody(&command.Run{Proto: c.items[0].Proto, Write: c.write, Image: c.image.encodeAll(), Allowance: firstAllowance, Echoes: c.loops()})
+		return c.plan.all.RunBody(&command.Run{Proto: c.items[0].Proto, Write: c.write, Image: c.image.encodeAll(), Allowance: firstAllowance, Echoes: c.loops(), Age: c.age()})
 	}))
 	switch {
 	case err != nil:

@@ -72,10 +72,9 @@ func (s *Stream) Run(requests []Request, done func([]Result)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	owners, r := s.c.backend.Map(), &run{done: done, began: s.c.mono()}
-	paged := s.c.backend.Format() < cluster.Format6
+	format := s.c.backend.Format()
 	for i, size := 0, 0; i < min(len(requests), s.most); i++ {
-		it := newItem(owners, &requests[i])
-		it.paged = paged
+		it := newItem(owners, format, &requests[i])
 		if size += it.size; i > 0 && (size > batchBytes || it.Proto != requests[0].Proto || it.alone() || r.items[0].alone()) {
 			break
 		}

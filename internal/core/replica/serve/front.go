@@ -37,6 +37,7 @@ type Front struct {
 	// These are a cluster.Moment. Transactions age by the date, which all cells share.
 	time, lead cluster.Millis
 	unsure     bool
+	setBack    setBack
 
 	room     room
 	throttle throttle
@@ -75,6 +76,7 @@ func NewFront(env Env, host Host, now time.Duration) *Front {
 // Advance sets the time: this node's own, and the cell's. It reports whether writes that were held for want of the time may go on.
 func (f *Front) Advance(now time.Duration, t cluster.Moment) (retry bool) {
 	retry = f.unsure && !t.Unsure
+	f.setBack.note(f.time, f.lead-t.Lead)
 	f.now, f.time, f.lead, f.unsure = now, t.Time, t.Lead, t.Unsure
 	return retry
 }

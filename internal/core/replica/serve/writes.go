@@ -220,7 +220,7 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 		l.office.Propose(nil)
 	}
 	l.stamps++
-	l.shard.clock.Pass(l.tip.Told)
+	l.shard.clock.Pass(max(l.tip.Told, eval.MicrosOf(l.front.setBack.until)))
 	l.shard.prepareCall(call, l.tip, l.front.time)
 	if ahead := call.Now - l.front.time; ahead.Sub(0) > wire.DatingSlack && call.Format >= cluster.Format6 {
 		call.Ahead = ahead

@@ -26,6 +26,8 @@ type Shard struct {
 	Format cluster.Format
 	// Trails is how far its time is behind. It is unsure meanwhile, which a write outwaits.
 	Trails time.Duration
+	// Skew is how far its cell's running time and its date are both ahead.
+	Skew time.Duration
 	// Last is what the latest request did.
 	Last eval.Call
 
@@ -51,7 +53,7 @@ func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call
 	if s.stamp++; write {
 		s.Trails = 0
 	}
-	now = now.Add(-s.Trails)
+	now = now.Add(s.Skew - s.Trails)
 	s.Last = eval.Call{Tx: s.Last.Tx, Span: s.Span, Writable: write, Format: s.Format, Now: now, Clock: &s.clock, Lead: s.Lead, Stamp: s.stamp, Keys: s.Keys, Due: s.due, Lane: lane}
 	s.Last.Locks, s.Last.Index, s.Last.Deleted = s.txns.Locks(), s.stamp, s.deleted
 	s.Last.Unsure, s.Last.Shut, s.Last.Operator = s.Trails > 0, s.shut, s.operator

@@ -1,0 +1,83 @@
+package conn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+func (w *world) setFormat(format cluster.Format) {
+	for id := range cluster.ShardID(shards) {
+		w.Shard(id).Format = format
+	}
+}
+
+func TestATransactionWithACommandThatOldNodesLackIsRefusedWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.setFormat(cluster.Format5)
+		s := w.dial()
+		for _, newer := range []string{"xadd {o}box * a b", "geoadd {o}places 13 38 a", "blpop {o}jobs 1", "publish news a", "once t"} {
+			if reply := s.ask("multi", "set {o}order paid", newer, "exec"); !strings.HasPrefix(reply, "-EXECABORT") || s.ask("del {o}order") != "0" {
+				t.Errorf("with %s it got %s", newer, reply)
+			}
+		}
+		w.finish()
+	})
+}
+
+func TestAGetBehindASetThatAShutShardRefusesReadsItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		pact := command.Pact{Job: 1, Runner: 1, Stage: command.Following}
+		w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("k")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
+		s := w.dial()
+		s.ask("set k v", "get k", "incr k", "exists k")
+		if got := fmt.Sprintf("%.10s", s.replies); got != `[-"READONLY nil -"READONLY 0]` {
+			t.Errorf("got %s", got)
+		}
+		w.finish()
+	})
+}
+
+func TestATransactionIsChargedOnceForAScriptsSource(t *testing.T) {
+	for _, c := range []struct {
+		format      cluster.Format
+		calls, tags int
+		first, call string
+	}{
+		{cluster.Format7, 3000, 1, "ping", "evalsha"},
+		{cluster.Format7, 3000, 10, "ping", "evalsha"},
+		{cluster.Format7, 700, 10, "once t", "evalsha"},
+		{cluster.Format7, 700, 1, "ping", "once # evalsha"},
+		{cluster.Format6, 10, 1, "ping", "evalsha"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.setFormat(c.format)
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if len(call.Body) > wire.MaxRequestBytes || (c.format < cluster.Format7 && strings.Contains(string(call.Body), "_same")) {
+					t.Errorf("%v: a node could not take a call of %d bytes", c, len(call.Body))
+				}
+				return apply()
+			}
+			s := w.dial()
+			sha := s.ask("script load return(redis.call('incr',KEYS[1]))--" + strings.Repeat("x", 26000))[1:]
+			calls := make([]string, c.calls)
+			for i := range calls {
+				calls[i] = fmt.Sprint(strings.ReplaceAll(c.call, "#", fmt.Sprint(i)), " ", sha, " 1 n", i%c.tags)
+			}
+			if reply := s.ask(slices.Concat([]string{"multi", c.first}, calls, []string{"exec"})...); s.ask("get n0") != fmt.Sprint("$", c.calls/c.tags) {
+				t.Errorf("%v: got %.100s", c, reply)
+			}
+			w.finish()
+		})
+	}
+}
