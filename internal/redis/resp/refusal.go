@@ -15,3 +15,6 @@ func IsRefusal(err error) bool {
 	_, is := errors.AsType[Refusal](err)
 	return is
 }
+
+// Is has an error that was read from a reply match the Refusal that it was.
+func (e Error) Is(target error) bool { return target == error(Refusal(e)) }
