@@ -9,8 +9,9 @@ import (
 )
 
 type restoreCommand struct {
-	From    string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is. Of a series it takes the newest, unless this names one of its folders."`
-	Partial bool   `help:"Take a backup that lacks some shards. The exit code is then still 1."`
+	From    string  `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is. Of a series it takes the newest, unless this names one of its folders."`
+	Partial bool    `help:"Take a backup that lacks some shards. The exit code is then still 1."`
+	Hashes  *string `placeholder:"FIRST-LAST,..." help:"Take only the keys of these ranges of hashes. 'recover' prints those of the shards that it recreates."`
 	loadFlags
 	transferFlags
 	s3Flags
@@ -23,6 +24,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	storage, err := c.open(ctx, c.From)
 	if err != nil {
 		return err
+	}
+	var hashes backup.Hashes
+	if c.Hashes != nil {
+		if hashes, err = backup.ParseHashes(*c.Hashes); err != nil {
+			return fmt.Errorf("--hashes: %w", err)
+		}
 	}
 	return c.showing(ctx, c.Match, func(o backup.Options) error {
 		read := backup.ReadManifest
@@ -49,7 +56,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		defer session.Close()
-		o.Afresh, o.Fleet = c.Afresh, c.fleet(c.Seed, c.SecretFile)
+		o.Hashes, o.Afresh, o.Fleet = hashes, c.Afresh, c.fleet(c.Seed, c.SecretFile)
 		tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
 		return errors.Join(c.report("Restored", tally, err), manifest.CheckWhole())
 	})

@@ -244,4 +244,6 @@ type SnapshotRequest struct {
 	Partly bool `cbor:",omitempty"`
 	// Tail asks for the entries that the source has not applied, too. It needs Format6.
 	Tail bool `cbor:",omitempty"`
+	// Reads is the newest format whose rows a backup or export understands. Releases up to 0.8 do not say.
+	Reads cluster.Format `cbor:",omitempty"`
 }

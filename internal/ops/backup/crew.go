@@ -56,13 +56,15 @@ func (o Options) withFleet(ctx context.Context, nodes *machines, place Storage, 
 		return &o
 	}
 	o.crew, o.Rate, o.Parallel = c, o.Fleet.Rate, cmp.Or(o.Fleet.Parallel, queuedPerNode*size)
-	c.pace = o.pacer()
+	if c.pace = o.pacer(); o.Rate > 0 { // a server hangs up on a transfer that waits long for its turn
+		o.Parallel = min(o.Parallel, 1+int(o.Rate/paceBytes))
+	}
 	return &o
 }
 
 // try succeeds if any voter of one shard can use the place. It returns about how many nodes there are.
 func (c *crew) try(ctx context.Context, trial reachOrder) (nodes int, err error) {
-	if c.cluster.Format() < cluster.Format6 {
+	if c.cluster.Format() < max(cluster.Format6, c.options.leastFormat) {
 		return 0, errors.New("some nodes run an older release")
 	} else if c.bucket.isDirectory() {
 		return 0, errors.New("a directory bucket would give each node the keys to all of it")
@@ -108,15 +110,27 @@ func (c *crew) run(ctx context.Context, m *cluster.Machine, t *task, heed listen
 	}
 	l := newLine(ctx, conn)
 	defer l.close()
+	return c.direct(ctx, l, t, heed)
+}
+
+// direct gives a node a task, answers its questions, and checks its outcome.
+func (c *crew) direct(ctx context.Context, l *line, t *task, heed listener) (*outcome, error) {
 	t.Version, t.Cluster, t.Place = taskVersion, c.cluster.Spec().ID, c.bucket.address()
 	t.Patience, t.Incremental = min(c.options.Patience/4, nodePatience), c.options.Incremental
+	t.Rationed = c.options.Rate > 0 && (t.Load == nil || t.Load.Compare) // a part to be written has waited for all its bytes
+	rationed := 0
 	for answer := (message{Task: t}); ; {
 		said, err := l.ask(answer)
 		switch answer = (message{}); {
 		case err != nil:
 			return nil, err
+		case said.Outcome != nil && t.Copy != nil:
+			file := &said.Outcome.File
+			return said.Outcome, cmp.Or(c.checkArrived(ctx, fileName(file.Run, t.Copy.Shard), file.Size), c.pace.wait(ctx, int(file.Size)-rationed))
 		case said.Outcome != nil:
 			return said.Outcome, nil
+		case said.Ration > 0:
+			rationed, err = rationed+said.Ration, c.pace.wait(ctx, said.Ration)
 		case said.Sign != nil:
 			answer.Sign, err = said.Sign, c.bucket.sign(ctx, t, said.Sign)
 		case said.Refused != nil && heed.refused != nil:
@@ -133,13 +147,26 @@ func (c *crew) run(ctx context.Context, m *cluster.Machine, t *task, heed listen
 	}
 }
 
+// checkArrived looks for a file that a node has written. The endpoint's name may lead that node to another server.
+func (c *crew) checkArrived(ctx context.Context, name string, want int64) error {
+	return c.options.retry(ctx, isPassing, func() error {
+		switch size, err := c.bucket.sizeOf(ctx, name); {
+		case err != nil:
+			return fmt.Errorf("the node wrote %s, but this command does not find it in %s (do both reach the same server?): %w", name, c.bucket, err)
+		case size != want:
+			return fmt.Errorf("the node wrote %d bytes to %s, and %s has %d", want, name, c.bucket, size)
+		}
+		return nil
+	})
+}
+
 // copyOn has a node write its own replica to the backup.
 func (c *crew) copyOn(ctx context.Context, m *cluster.Machine, at moment, f filing, j judge) (ShardFile, error) {
 	done, err := c.run(ctx, m, &task{Copy: &copyOrder{at, f, f.run()}}, listener{judge: j})
 	if err != nil {
 		return ShardFile{}, err
 	}
-	return done.File, c.pace.wait(ctx, int(done.File.Size))
+	return done.File, nil
 }
 
 // runNear has some voter of a shard do a task, and with patience asks others. It calls next for each try.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // Shards are copied at different moments, yet a transaction across them must be in the backup whole or not at all.
@@ -37,7 +39,7 @@ var (
 // It leaves the last cut open if that can be resumed.
 func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable bool, copyAll func(*reader) error) error {
 	for tries := 1; ; tries, cut = tries+1, (&Cut{}) {
-		r, err := newReader(from, o.Rate)
+		r, err := newReader(from, o)
 		if err != nil {
 			return err
 		}
@@ -60,6 +62,8 @@ func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable
 type Cut struct {
 	mu     sync.Mutex
 	Number wire.Cut `json:"number"`
+	// Unheard means that every shard had said, when the number was drawn, that it had heard of none so high.
+	Unheard bool `json:"unheard,omitempty"`
 	// Untold has the shards that were read without having been told, as when parked, each with its
 	// lastStepOf. What was read holds only if that is still its last step before the cut.
 	Untold map[cluster.ShardID]uint64 `json:"untold,omitempty"`
@@ -71,6 +75,11 @@ func (c *Cut) MarshalJSON() ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return json.Marshal((*plain)(c))
+}
+
+// precedes reports whether the cut was drawn before a shard knew what it does. A higher number alone may be an earlier backup's.
+func (c *Cut) precedes(known txns.Cuts) bool {
+	return known.Heard == c.Number || known.OpenBetween(c.Number-1, c.Number) || (c.Unheard && known.Heard > c.Number)
 }
 
 // lastStepOf is txns.Cuts.LastStep. It counts a split too, after which the child may take steps of its own.
@@ -133,22 +142,26 @@ func (r *reader) everywhere(do func(cluster.Range) error) {
 	})
 }
 
-// begin tells the shards of a cut. Unless that has a number, it draws one that no shard has heard of, so that none
-// has crossed it yet. A shard that does not answer is told later.
+// begin tells the shards of a cut. Unless that has a number, it draws one above all that they have heard of, so that none
+// has crossed it yet. A shard that does not answer is told later. The clock only makes it likely that the number suits that one too.
 func (r *reader) begin(ctx context.Context, cut *Cut) {
 	r.cut, r.began = cut, time.Now().UTC()
 	highest, writable := wire.Cut(r.began.UnixMicro()), []cluster.ShardID{}
+	allAnswered := true
 	r.everywhere(func(shard cluster.Range) error {
 		reply, _, err := r.askCut(ctx, shard.HashRange)
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		allAnswered = allAnswered && (err == nil || errors.Is(err, cluster.ErrSplit))
 		if highest = max(highest, reply.Cut); err == nil && reply.Outcome == wire.StepDone {
 			writable = append(writable, shard.Shard)
 		}
 		return err
 	})
 	if cut.Number == 0 {
-		cut.Number = highest + 1
+		if cut.Number, cut.Unheard = highest+1, allAnswered; !allAnswered {
+			cut.Number += wire.Cut(rand.Uint32()) // or it might be that of an earlier backup which told only the silent shards
+		}
 	}
 	together(writable, func(shard cluster.ShardID) { r.tell(ctx, shard) })
 }

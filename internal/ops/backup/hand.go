@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
@@ -101,7 +102,11 @@ func (h *Hand) do(l *line, node server.Host, t *task) (done outcome, err error) 
 	h.makeWeb.Do(func() {
 		h.web = awshttp.NewBuildableClient().WithTransportOptions(limitReadAhead(aheadBytes(node.LinkRate())), watchForStalls(quietTime))
 	})
-	place := t.Place.open(pacedClient{h.web, pace}, l)
+	web := pacedClient{h.web, pace}
+	if t.Rationed {
+		web = pacedClient{web, l.askRation}
+	}
+	place := t.Place.open(web, l)
 	o := &Options{Patience: t.Patience, Incremental: t.Incremental, scratch: node.Scratch()}
 	switch {
 	case t.Reach != nil && t.Reach.Write:
@@ -171,6 +176,7 @@ func (h *Hand) endSession() {
 
 // copyOwn writes out one of the node's replicas, straight from its tables.
 func copyOwn(l *line, node server.Host, at moment, w encoder) (Copied, error) {
+	at.Request.Reads = cluster.BuildFormats.Newest // whichever release gave the task
 	content, release, err := node.Open(at.Request)
 	if err != nil {
 		return Copied{}, fmt.Errorf("%w: %w", snapshot.ErrRefused, err)

@@ -46,6 +46,8 @@ type Options struct {
 	Tell func(string)
 	// Match, unless empty, has glob patterns. A restore or import leaves out keys that fit none.
 	Match []string
+	// Hashes has a restore leave out all that lies elsewhere.
+	Hashes Hashes
 	// Afresh has a restore or import take no notice of an earlier run that was interrupted.
 	Afresh bool
 	// Incremental makes a backup the next of a series, which sends only what the last one lacks.
@@ -55,6 +57,8 @@ type Options struct {
 
 	// crew is set while the nodes do the work.
 	crew *crew
+	// leastFormat is what they need for this job, if not just cluster.Format6.
+	leastFormat cluster.Format
 	// scratch is the directory for spools, if not the system's.
 	scratch     string
 	overlapKeys int // in place of the constant

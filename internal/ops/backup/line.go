@@ -40,6 +40,8 @@ type task struct {
 	Incremental bool
 	// Hasty work does not wait for what the node can spare.
 	Hasty bool
+	// Rationed has the node ask the command for all that it moves to or from the place. Release 0.8 does not.
+	Rationed bool `cbor:",omitempty"`
 
 	// Reach only tries the place.
 	Reach *reachOrder
@@ -74,6 +76,8 @@ type message struct {
 	// State is that of a copy, and is answered with the transactions to commit in it.
 	State     []byte       `cbor:",omitempty"`
 	Committed []wire.TxnID `cbor:",omitempty"`
+	// Ration is some bytes, and is answered when they may move.
+	Ration int `cbor:",omitempty"`
 	// Refused tells of a key that the cluster would not take.
 	Refused *failure `cbor:",omitempty"`
 	Outcome *outcome `cbor:",omitempty"`
@@ -111,6 +115,8 @@ type line struct {
 	hangUp   context.CancelCauseFunc
 	arrivals chan *message
 	writing  sync.Mutex
+	// asking keeps questions apart, since an upload is read on a goroutine of its own.
+	asking sync.Mutex
 }
 
 func newLine(ctx context.Context, conn net.Conn) *line {
@@ -182,8 +188,16 @@ func (l *line) receive() (*message, error) {
 }
 
 func (l *line) ask(m message) (*message, error) {
+	l.asking.Lock()
+	defer l.asking.Unlock()
 	if err := l.send(m); err != nil {
 		return nil, err
 	}
 	return l.receive()
+}
+
+// askRation is a paceFunc.
+func (l *line) askRation(_ context.Context, bytes int) error {
+	_, err := l.ask(message{Ration: bytes})
+	return err
 }

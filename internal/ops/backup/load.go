@@ -27,6 +27,9 @@ type loadOrder struct {
 	Resumed bool
 	// Again means that another node may have done some of the part.
 	Again bool
+	// These need cluster.Format7.
+	Hashes       Hashes `cbor:",omitempty"`
+	DoubtsTokens bool   `cbor:",omitempty"`
 }
 
 // load makes one pass over a part.
@@ -40,10 +43,12 @@ func (r *restore) load(ctx context.Context, from Storage, p *part, compare bool)
 			position++
 		}
 		switch {
-		case e.Kind == command.ScriptEntry && !compare:
-			return r.loadScript(ctx, &e)
-		case e.Kind == command.ScriptEntry || !r.takes(&e):
+		case !r.takes(&e) || (e.Kind == command.ScriptEntry && compare):
 			return nil
+		case e.Kind == command.ScriptEntry:
+			return r.loadScript(ctx, &e)
+		case e.Kind == command.TokenEntry && r.doubtsTokens:
+			e.Doubt()
 		}
 		return b.add(ctx, item{e, uint64(p.Shard), position})
 	})
@@ -75,7 +80,7 @@ func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRang
 	tries := 0
 	done, err := r.crew.runNear(ctx, r.to.Map().ShardOf(hashes.First), func() *task {
 		tries++
-		return &task{Hasty: r.hasty(), Part: p, Load: &loadOrder{r.existing, command.Words(r.Match...), r.note.marks, compare, r.resumed, tries > 1}}
+		return &task{Hasty: r.hasty(), Part: p, Load: &loadOrder{r.existing, command.Words(r.Match...), r.note.marks, compare, r.resumed, tries > 1, r.Hashes, r.doubtsTokens}}
 	}, listener{refused: r.noteRefusal})
 	if err != nil {
 		return err
@@ -94,6 +99,7 @@ func (l *loadOrder) carryOut(ctx context.Context, from Storage, p *part, to Clus
 	r := newRestore(to, l.Existing, o)
 	r.pace = func(ctx context.Context, bytes int) error { return pace(ctx, copiesMade*bytes) }
 	r.delegated, r.again, r.resumed, r.note.marks, r.run = true, l.Again, l.Resumed, l.Marks, rand.Uint64()|1
+	r.Hashes, r.doubtsTokens = l.Hashes, l.DoubtsTokens || len(l.Match) > 0 // of which the command of 0.8 says only the latter
 	if !r.hasty() {
 		r.batchWeight = gentleWeight
 	}

@@ -15,7 +15,7 @@ func TestEveryShardIsToldWhyItsCellHasNoMap(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer silent.Close()
-	r, err := newReader(Source{Cluster: commandtest.NewCluster(2), Seeds: []string{silent.Addr().String()}}, 0)
+	r, err := newReader(Source{Cluster: commandtest.NewCluster(2), Seeds: []string{silent.Addr().String()}}, &Options{})
 	must(t, err)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -80,22 +80,28 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 	}
 	var keys int64
 	var text string
+	var counted bool
 	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		if text, err = r.readNote(k); err == nil && (r.existing == Refuse || text != "") {
+		text, err = r.readNote(k)
+		if counted = err == nil && (r.existing == Refuse || text != "" || r.allTokens); counted {
 			keys, err = k.Count()
 		}
 		return err
 	})
+	r.foundEmpty = counted && keys == 0
 	switch earlier := parseNote(text); {
 	case err != nil:
 		return nil, fmt.Errorf("see whether the cluster is empty: %w", err)
 	case keys == 0:
 		return nil, nil
 	case earlier.id == r.note.id && !r.Afresh:
-		if r.existing != Keep && (r.existing == Overwrite) != (earlier.rule == Overwrite) {
-			return nil, fmt.Errorf("%w: it had --existing=%s, and this one has --existing=%s", ErrCannotResume, cmp.Or(earlier.rule, Refuse), r.existing)
+		// The earlier run may be alive, and skips what its marks cover. So only runs that do the same to each key share those.
+		if (r.existing == Overwrite) == (earlier.rule == Overwrite) {
+			return &earlier, nil
+		} else if r.existing == Keep {
+			return nil, nil
 		}
-		return &earlier, nil
+		return nil, fmt.Errorf("%w: it had --existing=%s, and this one has --existing=%s", ErrCannotResume, cmp.Or(earlier.rule, Refuse), r.existing)
 	case r.existing != Refuse:
 		return nil, nil
 	case earlier.id != "" && earlier.id != r.note.id:
@@ -176,8 +182,8 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 	if err != nil {
 		return err
 	}
-	if r.note.rule = r.existing; !r.resumed {
-		r.note.marks, r.note.began, r.note.format = 0, time.Now().Unix(), r.to.Format()
+	if !r.resumed {
+		r.note.rule, r.note.marks, r.note.began, r.note.format = r.existing, 0, time.Now().Unix(), r.to.Format()
 	}
 	r.run = rand.Uint64() | 1
 	r.note.marks = cmp.Or(r.note.marks, r.run)

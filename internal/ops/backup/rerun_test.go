@@ -390,3 +390,42 @@ func TestAJobOfManyDaysIsNotTakenForFlushed(t *testing.T) {
 		}
 	})
 }
+
+func TestKeepingDoesNotMakeARunningOverwriteSkipItsKeys(t *testing.T) {
+	dir, target := Dir(t.TempDir()), commandtest.NewCluster(3)
+	m := sample(t, dir, "b")
+	for i := range 300 {
+		do(t, target, "set", fmt.Sprint("key", i), "spoilt")
+	}
+	_, err := m.Restore(t.Context(), dir, meddled(target, 1, func() error {
+		_, err := m.Restore(t.Context(), dir, target, Keep, testOptions)
+		return err
+	}), Overwrite, Options{Parallel: 1})
+	must(t, err)
+	checkSample(t, target)
+}
+
+// A rerun would be refused, since the note that admits it is gone.
+func TestAJobIsCompleteThoughItsLastWriteLosesItsReply(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf([]command.Entry{{Kind: command.StringEntry, Name: []byte("k"), Values: command.Words("v")}})
+		last := 0
+		for range 2 { // the first run only counts
+			target, writes := commandtest.NewCluster(1), 0
+			target.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				result := apply()
+				if call.Write {
+					if writes++; writes == last {
+						return router.Result{Err: router.ErrUnknown}
+					}
+				}
+				return result
+			}
+			must(t, run(t.Context(), target, Refuse, Options{}))
+			if last != 0 && writes != last {
+				t.Fatalf("it made %d writes, and then %d", last, writes)
+			}
+			last = writes
+		}
+	})
+}

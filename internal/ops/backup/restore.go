@@ -64,14 +64,15 @@ func (o *Options) verifyNear(ctx context.Context, from Storage, p *part, shard c
 	return err
 }
 
-// eachPart makes a pass over the shards that have a file.
+// eachPart makes a pass over the shards that have a file, and some of the hashes that are wanted.
 func (m *Manifest) eachPart(ctx context.Context, pass string, o *Options, do func(context.Context, *part, cluster.HashRange) error) error {
 	return o.eachShard(ctx, pass, m.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
 		p := m.part(shard)
-		if !p.saved() {
+		hashes := m.Cluster.Hashes(shard, p.Depth)
+		if !p.saved() || !o.Hashes.overlap(hashes) {
 			return Contents{}, errLeftOut
 		}
-		return p.Contents, do(ctx, p, m.Cluster.Hashes(shard, p.Depth))
+		return p.Contents, do(ctx, p, hashes)
 	})
 }
 
@@ -94,6 +95,11 @@ func (m *Manifest) withReaders(ctx context.Context, from Storage, on Cluster, o 
 func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existing Existing, o Options) (command.Tally, error) {
 	r := newRestore(to, existing, o)
 	r.name(m.ID)
+	total, _ := m.Total()
+	r.allTokens = total.Tokens > 0 && len(o.Match)+len(o.Hashes) == 0 && m.CheckWhole() == nil
+	if len(o.Hashes) > 0 || total.Tokens > 0 {
+		o.leastFormat = cluster.Format7 // older nodes would pass over those parts of a loadOrder
+	}
 	// This look saves waiting for a refusal. A later one is the one that counts.
 	if _, err := r.admit(ctx); err != nil {
 		return r.tally, err
@@ -114,7 +120,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 		if err := r.begin(ctx, func() error { return over("compared", true) }); err != nil {
 			return err
 		}
-		return r.finish(ctx, "restore", over("restored", false))
+		return r.finish(ctx, "restore", r.withTokens(ctx, func() error { return over("restored", false) }))
 	})
 	return r.tally, err
 }
@@ -128,6 +134,10 @@ type restore struct {
 	batchWeight int
 	// delegated means that this is a node, with one part to do, and again is loadOrder.Again.
 	delegated, again bool
+	// allTokens means that the source has tokens, and all of it is wanted. foundEmpty means that admit has looked, and seen no key.
+	allTokens, foundEmpty bool
+	// doubtsTokens has the source's tokens put in doubt.
+	doubtsTokens bool
 
 	note     note
 	renewals rate.Sometimes
@@ -166,14 +176,20 @@ func (r *restore) name(source string) {
 	if r.note = (note{id: source, rule: r.existing}); len(r.Match) > 0 {
 		r.note.id = fmt.Sprintf("%s matching %q", source, r.Match)
 	}
+	if len(r.Hashes) > 0 {
+		r.note.id += " in part " + checksum([]byte(r.Hashes.String()))
+	}
 }
 
-// takes reports whether an entry of a backup is to be written. A token vouches for keys that a pattern may leave out.
+// takes reports whether an entry of a backup is to be written.
 func (r *restore) takes(e *command.Entry) bool {
-	if e.Kind == command.TokenEntry {
-		return len(r.Match) == 0 && r.to.Format() >= cluster.Format6
+	switch {
+	case len(r.Hashes) > 0 && !r.Hashes.overlap(cluster.Point(e.Hash())):
+		return false
+	case e.Kind == command.TokenEntry:
+		return r.to.Format() >= cluster.Format6
 	}
-	return r.matches(e.Name)
+	return e.Kind == command.ScriptEntry || r.matches(e.Name)
 }
 
 // do runs a step that is safe to repeat, until it gets an answer.
@@ -202,7 +218,11 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 	if err == nil && r.refusals > 0 {
 		err = r.writeNote(ctx, r.note.String())
 	} else if err == nil {
-		err = r.writeNote(ctx, "")
+		// The keys are all there. If this write was applied and only its reply lost, a rerun would be refused.
+		if err = r.writeNote(ctx, ""); err != nil && !errors.Is(err, command.ErrFlushed) {
+			r.tell("The %s is complete, but the cluster may still list it as unfinished: %v", job, err)
+			err = nil
+		}
 	}
 	switch {
 	case errors.Is(err, command.ErrFlushed):

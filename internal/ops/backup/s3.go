@@ -297,6 +297,14 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return objectBody{object.Body}, nil
 }
 
+func (b *bucket) sizeOf(ctx context.Context, name string) (int64, error) {
+	object, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.key(name)})
+	if err != nil {
+		return 0, b.classify(err)
+	}
+	return aws.ToInt64(object.ContentLength), nil
+}
+
 // objectBody is a download, which is worth another try however it breaks off.
 type objectBody struct{ io.ReadCloser }
 

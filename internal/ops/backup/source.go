@@ -41,9 +41,12 @@ type reader struct {
 	began time.Time
 	// By shard, decisions has its commit records before the cut, and awaited the homes that its last copy could not consult.
 	decisions, awaited sync.Map
+	// mostlyLost has, by shard, when most of its voters first said errNotKept.
+	mostlyLost sync.Map
+	patience   time.Duration
 }
 
-func newReader(from Source, rate float64) (*reader, error) {
+func newReader(from Source, o *Options) (*reader, error) {
 	nodes, err := newMachines(from)
 	if err != nil {
 		return nil, err
@@ -53,8 +56,8 @@ func newReader(from Source, rate float64) (*reader, error) {
 		return nil, err
 	}
 	none := func() int64 { return 0 }
-	copier := snapshot.New(snapshot.Options{LinkRate: scheduler.LinkRateFor(rate), Received: none, Sent: none, Dial: nodes.network.DialBulk})
-	return &reader{machines: nodes, cutOff: from.CutOff, copier: copier}, nil
+	copier := snapshot.New(snapshot.Options{LinkRate: scheduler.LinkRateFor(o.Rate), Received: none, Sent: none, Dial: nodes.network.DialBulk})
+	return &reader{machines: nodes, cutOff: from.CutOff, copier: copier, patience: o.Patience}, nil
 }
 
 func (r *reader) close() {
@@ -152,6 +155,12 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 		Request: wire.SnapshotRequest{Cluster: r.cluster.Spec().ID, Shard: shard, MinIndex: position.least, Class: wire.Backup, Cut: r.cut.Number, StateOnly: stateOnly},
 		Spec:    r.cluster.Spec(), Lead: cluster.Millis(lead.Int), told: position.told,
 	}
+	return r.tryVoters(ctx, at, use)
+}
+
+// tryVoters asks each of a shard's voters in turn, until one serves or it is clear that none can.
+func (r *reader) tryVoters(ctx context.Context, at moment, use func(*cluster.Machine, moment) error) error {
+	shard := at.Request.Shard
 	cell := r.cellOf(shard)
 	holding, err := r.locate(ctx, cell, shard)
 	err = cmp.Or(err, errNoReplica)
@@ -177,7 +186,12 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 		}
 		err = fmt.Errorf("from %s, the last replica tried: %w", admin.Label(m), err)
 	}
-	cell.doubt()
+	if cell.doubt(); busy == nil && 2*notKept > len(holding.Voters) {
+		// The others may never return. Half the patience leaves time to say so before the shard is given up.
+		if since, _ := r.mostlyLost.LoadOrStore(shard, time.Now()); time.Since(since.(time.Time)) >= r.patience/2 {
+			return r.whyNotKept(ctx, shard)
+		}
+	}
 	return cmp.Or(busy, err)
 }
 
@@ -206,6 +220,7 @@ func (r *reader) receive(ctx context.Context, m *cluster.Machine, request wire.S
 	if err != nil {
 		return nil, err
 	}
+	request.Reads = cluster.BuildFormats.Newest
 	c := &received{file: file, rest: func(int) error { return ctx.Err() }}
 	encoded, err := r.copier.Receive(ctx, *m, request, c)
 	if err == nil {
@@ -221,9 +236,13 @@ func (r *reader) receive(ctx context.Context, m *cluster.Machine, request wire.S
 // accept fails unless a replica's state is of the moment that was asked for.
 func (r *reader) accept(at moment, state *replica.State) error {
 	cuts, request := state.Ledger.Txns.Cuts(), &at.Request
-	if cuts.Crossed >= request.Cut {
+	switch {
+	case cuts.Crossed >= request.Cut:
 		return errNotKept
-	} else if state.Applied < request.MinIndex && cuts.Heard < request.Cut {
+	case state.Applied >= request.MinIndex || r.cut.precedes(cuts):
+	case cuts.Heard > request.Cut: // it may have been kept for an earlier backup
+		return errNotKept
+	default:
 		return fmt.Errorf("the copy is as of entry %d, and should be as of entry %d or later", state.Applied, request.MinIndex)
 	}
 	if !at.told {

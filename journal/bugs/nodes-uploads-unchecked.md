@@ -1,0 +1,13 @@
+# The nodes' uploads were neither paced nor checked
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** With `--rate-mb 2`, 20 MB reached the bucket within two seconds. By reading, a backup would also exit with 0 if the endpoint's name led the nodes to another server.
+
+**Cause.** The command waited for the rate only after each upload, and took the node's word for the file.
+
+**Fix.** With a rate, a node asks the command for each 32 KiB that it sends or verifies. The command looks up each file, and its size, before it counts the shard.
+
+**Cost.** One more request to S3 for each shard. With a rate, a round trip to the command for each 32 KiB, and a restore's verification is paced too. Not timed.
+
+**Test.** `internal/ops/backup/crew_test.go`, and `test/faults/rate_with_nodes.py`.
