@@ -12,6 +12,8 @@ Each folder has a label with its number and cluster. A restore goes down from th
 
 **Limit.** Folders of 0.8 have an empty label, so a copy of one under a higher number still passes for the newest. Nothing shows a newest folder that was deleted whole.
 
+**Not traced.** In one of 75 runs of the check after the fix, the first restore exited with 1. The check did not keep the reason then, and now prints it.
+
 **Cost.** One or two more small reads for each folder that is looked at. Not measured.
 
 **Test.** `internal/ops/backup/newest_test.go`, whose tests all failed before. `test/faults/s3_double_slash.py` and `partial_is_hidden.py`.
