@@ -8,6 +8,8 @@
 
 **Fix.** With a rate, a node asks the command for each 32 KiB that it sends or verifies. The command looks up each file, and its size, before it counts the shard.
 
+**What failed.** The first form also paced the trial read, before there was a pacer, so every restore by the nodes crashed. `TestBackUpToS3AndRestore` catches that.
+
 **Cost.** One more request to S3 for each shard. With a rate, a round trip to the command for each 32 KiB, and a restore's verification is paced too. Not timed.
 
 **Test.** `internal/ops/backup/crew_test.go`, and `test/faults/rate_with_nodes.py`.

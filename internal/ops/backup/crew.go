@@ -117,7 +117,8 @@ func (c *crew) run(ctx context.Context, m *cluster.Machine, t *task, heed listen
 func (c *crew) direct(ctx context.Context, l *line, t *task, heed listener) (*outcome, error) {
 	t.Version, t.Cluster, t.Place = taskVersion, c.cluster.Spec().ID, c.bucket.address()
 	t.Patience, t.Incremental = min(c.options.Patience/4, nodePatience), c.options.Incremental
-	t.Rationed = c.options.Rate > 0 && (t.Load == nil || t.Load.Compare) // a part to be written has waited for all its bytes
+	// A trial comes before the crew has its rate, and a part to be written has waited for all its bytes.
+	t.Rationed = t.Reach == nil && c.options.Rate > 0 && (t.Load == nil || t.Load.Compare)
 	rationed := 0
 	for answer := (message{Task: t}); ; {
 		said, err := l.ask(answer)
