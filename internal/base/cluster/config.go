@@ -116,6 +116,12 @@ func (c *Config) Removed(id ReplicaID) bool {
 	return id == Salvaged || (id < c.NextID && c.Member(id) == nil && !c.Foreign(id))
 }
 
+// Disowns reports whether a replica on a node is no member, and never will be. A shard's former self may have given out an id again.
+func (c *Config) Disowns(id ReplicaID, on NodeID) bool {
+	m := c.Member(id)
+	return c.Removed(id) || (m != nil && m.Node != on)
+}
+
 // Foreign reports whether id was given after all that some recovery of this history knew of. Such a
 // replica belongs to another history, which that recovery has not fenced, and which may hold saved writes.
 func (c *Config) Foreign(id ReplicaID) bool { return c.Skipped.Has(id) }
@@ -124,7 +130,10 @@ func (c *Config) Foreign(id ReplicaID) bool { return c.Skipped.Has(id) }
 const RecoveryLeap = 1 << 20
 
 // Predates reports whether a recovery lies between this configuration and another.
-func (c *Config) Predates(other *Config) bool { return other.Version > c.Version+RecoveryLeap/2 }
+func (c *Config) Predates(other *Config) bool { return RecoveryBetween(c.Version, other.Version) }
+
+// RecoveryBetween reports whether one lies between two versions of a shard's configuration.
+func RecoveryBetween(earlier, later uint64) bool { return later > earlier+RecoveryLeap/2 }
 
 // PredatesReplica reports whether a recovery lies between this configuration and the giving of an id.
 func (c *Config) PredatesReplica(id ReplicaID) bool { return id > c.NextID+RecoveryLeap/2 }

@@ -10,11 +10,14 @@ const (
 	// Waited means that it has been doubtful for long enough to give up on absent voters, and may: it has
 	// run since the cluster's founding.
 	Waited
-	// OldDisk means that another machine remembers a later disk than its node's.
+	// OldDisk means that another machine remembers a later disk than its node's, or that too few have said what they remember.
 	OldDisk
 	// Resuming means that its node may yet prove its disk current, so that it needs no admission.
 	Resuming
 )
+
+// toleratedOldDisks is how many of a shard's voters may be on old disks that no machine knows to be old.
+const toleratedOldDisks = 2
 
 // Tally sorts the members that agree to something by how far they can be trusted.
 type Tally struct {
@@ -40,22 +43,24 @@ func (t *Tally) AddDoubtful(i int, s Standing) {
 
 // Carries reports whether a tally may stand in for a quorum. Each half needs all of
 // its voters, or a majority that is left when one doubtful voter is taken away.
-// Voters on disks that are known to be old are taken away in either case. A lone
-// doubtful voter is never enough: its disk may be from before the shard grew again.
-// That holds for the only incoming voter too, which can leave the joint configuration by itself.
+// Voters on disks that count as old are taken away in either case.
+//
+// Where toleratedOldDisks are a majority, every doubtful voter counts as old: their disks may be from before the shard
+// grew again. That holds for the incoming voters of a joint configuration too, which can go on by themselves.
 func (c *Config) Carries(t Tally) bool {
-	if voters := c.Voting(); voters&(voters-1) == 0 {
-		return t.Admitted&voters != 0
-	}
 	for _, half := range halves {
 		count := func(set MemberSet) int {
 			in, _ := c.count(set&^t.Admitted, half)
 			return in
 		}
 		admitted, all := c.count(t.Admitted, half)
-		unanimous := admitted+count(t.Doubtful) == all && 2*count(t.Old) <= all
+		old := t.Old
+		if half == Incoming && 2*toleratedOldDisks > all {
+			old = t.Doubtful
+		}
+		unanimous := admitted+count(t.Doubtful) == all && 2*count(old) <= all
 		trusted := admitted + max(count(t.Waited)-max(count(t.Waited&t.Old), 1), 0)
-		if alone := half == Incoming && all == 1; (alone || !unanimous) && 2*trusted <= all {
+		if !unanimous && 2*trusted <= all {
 			return false
 		}
 	}

@@ -30,7 +30,7 @@ func TestCarries(t *testing.T) {
 	for voters, want := range map[string]bool{
 		"AAA--": true, "AAd--": false, "AAW--": false, "ddddd": true, "dddd-": false, "AAdd-": false, "ddddb": false, "ddddr": false,
 		"WWWW-": true, "AAWW-": true, "WWWd-": false, "WWWO-": true, "WWOO-": false, "dddoo": true, "AAooo": false, "AAOOO": false,
-		"A": true, "W": false, "dd": true, "Ao": true, "oo": false, "Ab": false, "ddd": true, "AW-": false,
+		"A": true, "W": false, "dd": false, "Ao": true, "oo": false, "Ab": false, "ddd": false, "Add": false, "dddd": true, "AW-": false,
 	} {
 		c := fiveVoters()
 		c.Members = c.Members[:len(voters)]
@@ -42,7 +42,12 @@ func TestCarries(t *testing.T) {
 
 // Until the doubtful have waited, whatever carries meets every majority in a voter that has forgotten nothing.
 func TestTwoOldDisksCannotCarryAtOnce(t *testing.T) {
-	c := fiveVoters()
+	for c := fiveVoters(); len(c.Members) > 0; c.Members = c.Members[1:] {
+		checkTwoOldDisks(t, c)
+	}
+}
+
+func checkTwoOldDisks(t *testing.T, c Config) {
 	for present := range MemberSet(32) {
 		for doubtful := range MemberSet(32) {
 			if !c.Carries(Tally{Admitted: present &^ doubtful, Doubtful: present & doubtful}) {

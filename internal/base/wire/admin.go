@@ -99,7 +99,7 @@ type ReplicaFacts struct {
 	Later  []cluster.Config
 	// Doubtful means that it restarted and no leader has vouched for it since.
 	Doubtful bool
-	// OldDisk means that it is doubtful, and another machine remembers a later disk.
+	// OldDisk means that it is doubtful, and has the standing cluster.OldDisk.
 	OldDisk bool
 	// Damaged means that it is known to have lost part of its log.
 	Damaged bool

@@ -81,6 +81,9 @@ func TagGroup(tag uint64) uint16 {
 // Wants reports whether a route of some epoch would be news to the sender.
 func (q *Request) Wants(epoch uint64) bool { return q.WantedEpoch != 0 && epoch >= q.WantedEpoch }
 
+// KnowsLater reports whether the sender knows of a later configuration than that of some epoch.
+func (q *Request) KnowsLater(epoch uint64) bool { return q.WantedEpoch > epoch+1 }
+
 // DatingSlack is how far ahead of its leader's clocks an attempt may be dated. Clocks that are right differ by less.
 const DatingSlack = 100 * time.Millisecond
 

@@ -54,14 +54,18 @@ type inquiry struct {
 	// stop is the record that is being claimed, or that Stop has made. Granted and refused are witnesses.
 	stop             *stopRecord
 	granted, refused []cluster.NodeID
+	// sureGrants counts those of witnesses that cannot be on old disks themselves.
+	sureGrants int
 	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
 	// FoundOld means that this run found it so.
 	oldDisk, foundOld bool
 	// sinceOld is replica.Inquiry.Since. It is stored ahead of the admissions, since the power may fail just after one.
 	sinceOld []uint32
-	// asking is true until the cell has had its say and every replica is admitted, and answered has the machines that need no more asking.
-	asking   bool
-	answered map[cluster.NodeID]bool
+	// asking is true until the cell has had its say and every replica is admitted.
+	asking bool
+	heard  hearing
+	// fromDisk means that the node was in the cluster before this run.
+	fromDisk bool
 
 	began, nextAsk, nextProgress time.Duration
 	// reported is the last batch that witnesses were told, and stamped the node's version at the last Host.Stamp.
@@ -73,7 +77,7 @@ type inquiry struct {
 
 // openReplicas starts the replicas, and the inquiry.
 func (s *inquiry) openReplicas(id *identity, contents disk.Contents) error {
-	s.oldDisk, s.sinceOld, s.asking, s.answered = id.OldDisk, id.SinceOld, true, map[cluster.NodeID]bool{}
+	s.oldDisk, s.sinceOld, s.asking, s.heard, s.fromDisk = id.OldDisk, id.SinceOld, true, newHearing(), true
 	s.began, s.nextProgress = s.now.Mono, s.now.Mono+progressInterval
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
@@ -84,6 +88,9 @@ func (s *inquiry) openReplicas(id *identity, contents disk.Contents) error {
 	}
 	return nil
 }
+
+// unproved reports whether this node's own disk may be old, for all that it can tell.
+func (s *inquiry) unproved() bool { return s.fromDisk && s.host.Admitted() == nil }
 
 // stoppedAlongside returns the machines that have fallen silent since this node was told to restart, if the whole cell was told.
 // Those with a lead that nobody is left to take stop last, and must not lack witnesses for that.
@@ -178,7 +185,7 @@ func (s *inquiry) tick() time.Duration {
 		return never
 	}
 	if now >= s.nextAsk {
-		s.inquire(&wire.Progress{Run: run, Ask: true, Old: s.oldDisk})
+		s.inquire(&wire.Progress{Run: run, Ask: true, Old: s.oldDisk, Doubtful: s.host.DoubtfulReplicas()})
 	}
 	return s.nextAsk
 }
@@ -186,25 +193,30 @@ func (s *inquiry) tick() time.Duration {
 // inquire asks the machines that have not answered, ever less often.
 func (s *inquiry) inquire(ask *wire.Progress) {
 	waited := s.now.Mono - s.began
-	if !s.host.Doubtful() && !s.host.Inquiry.Checking {
+	if ask.Doubtful == nil && !s.host.Inquiry.Checking {
 		s.keeper.stale = s.keeper.stale || s.oldDisk || s.stop != nil
 		if s.oldDisk {
 			s.reported = 0 // from now on its progress counts against any disk
 		}
-		s.asking, s.oldDisk, s.sinceOld, s.stop, s.answered = false, false, nil, nil, nil
+		s.asking, s.oldDisk, s.sinceOld, s.stop, s.heard = false, false, nil, nil, hearing{}
 	} else {
 		if s.oldDisk && s.noteLineage() {
 			s.keeper.save(nil)
 		}
 		s.nextAsk = s.now.Mono + min(max(waited-inquireFor, inquireFor/5), 2*time.Second)
 		for _, p := range s.roster.Peers() {
-			if p != s.roster.Self() && !p.Gone && !s.answered[p.ID] {
+			if p != s.roster.Self() && !p.Gone && !s.heard.machines[p.ID] {
 				s.tell(p.ID, ask)
 			}
+		}
+		if ask.Doubtful != nil && waited > 0 { // by now most starts have been admitted
+			s.askPlanners(ask)
 		}
 	}
 	if s.asking && s.awaitsOtherCell() {
 		s.cells.askOtherCells()
+	} else if ask.Doubtful != nil {
+		s.tellSeeds(s.cells.query()) // they may know of a cell that was added after this disk's time
 	}
 	if s.stop != nil {
 		claim := s.claim()
@@ -240,7 +252,7 @@ func (s *inquiry) claim() wire.Claim {
 // claimInOwnName follows the grant of a claim that was handed on. Every start of this disk is granted that one, so they
 // compete for the next. A witness remembers only a node's last claim, so the disk should know first that the other is over.
 func (s *inquiry) claimInOwnName() {
-	s.stop.Batch, s.stop.Claimant, s.granted, s.refused = s.stop.Batch+1, 0, nil, nil
+	s.stop.Batch, s.stop.Claimant, s.granted, s.refused, s.sureGrants = s.stop.Batch+1, 0, nil, nil, 0
 	s.keeper.save(func() { s.nextAsk = s.now.Mono })
 }
 
@@ -257,19 +269,26 @@ func (s *inquiry) updateInquiry() {
 	if granted() && s.stop.Claimant != 0 {
 		s.claimInOwnName()
 	}
-	// The witnesses may all be on images as old as this one, so the rest of the cell has its say first.
-	if granted() && !checking {
+	// The witnesses may all be on images as old as this one, so the rest of the cluster has its say first.
+	// It need not if so many are sure of their own disks that one of those would have had any earlier claim.
+	unheard := s.asking && !s.clusterHeard()
+	if granted() && !checking && (!unheard || s.sureGrants >= grantsNeeded(len(s.stop.Witnesses))-1) {
 		s.env.Log.Info("resumed after a graceful stop", "replicas", s.host.Resume(s.stop.Mark))
 		s.stop, s.keeper.stale = nil, true
 	}
-	s.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Old: s.oldDisk, Since: s.sinceOld}
+	s.host.Inquiry = replica.Inquiry{Checking: checking, Claiming: checking && s.stop != nil, Unheard: unheard, Old: s.oldDisk, Since: s.sinceOld}
 }
 
 func (s *inquiry) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 	if run, _ := s.host.Progress(); r.Run != run || !s.asking {
 		return
 	}
-	s.answered[from] = true
+	if s.heard.hear(from, r); slices.Contains(s.unheardCells(), r.Cell) {
+		s.nextAsk = min(s.nextAsk, s.now.Mono+inquireFor/2) // that cell runs, so its planner will soon know
+	}
+	for _, name := range r.Removed {
+		s.host.SetAside(name)
+	}
 	if s.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
 		s.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
 		s.oldDisk, s.foundOld, s.sinceOld, s.stop = true, true, nil, nil
@@ -284,7 +303,7 @@ func (s *inquiry) onClaimReply(from cluster.NodeID, r *wire.ClaimReply) {
 		return
 	}
 	if r.Granted {
-		s.granted = append(s.granted, from)
+		s.granted, s.sureGrants = append(s.granted, from), s.sureGrants+int(codec.Flag(!r.Unproved))
 	} else {
 		s.refused = append(s.refused, from)
 	}

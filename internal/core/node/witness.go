@@ -100,24 +100,23 @@ type witness struct {
 	testimony testimony
 }
 
-func (w *witness) onProgress(from cluster.NodeID, p *wire.Progress) {
-	if peer := w.roster.Get(from); peer == nil || (uint64(peer.Boot) != p.Run && !p.Ask) {
-		return // it may be a twin that has been outbid
+// onProgress is testimony.hear, for a report that counts.
+func (w *witness) onProgress(from cluster.NodeID, p *wire.Progress) uint64 {
+	if peer := w.roster.Get(from); !p.Ask && (peer == nil || uint64(peer.Boot) != p.Run) {
+		return 0 // it may be a twin that has been outbid
 	}
-	earlier := w.testimony.hear(from, p)
-	if p.Ask {
-		w.tell(from, &wire.Recollection{Run: p.Run, Batch: earlier})
-	} else if w.keeper.progressDue == 0 {
+	if !p.Ask && w.keeper.progressDue == 0 {
 		w.keeper.progressDue = w.now.Mono + saveProgressWithin
 	}
+	return w.testimony.hear(from, p)
 }
 
-func (w *witness) onClaim(from cluster.NodeID, claim *wire.Claim) {
+func (w *witness) onClaim(from cluster.NodeID, claim *wire.Claim, unproved bool) {
 	switch {
 	case !w.testimony.grant(from, *claim):
 		w.tell(from, &wire.ClaimReply{Claim: *claim})
 	case w.keeper.saving < 2: // or the claimant asks again
-		w.keeper.save(func() { w.tell(from, &wire.ClaimReply{Claim: *claim, Granted: true}) })
+		w.keeper.save(func() { w.tell(from, &wire.ClaimReply{Claim: *claim, Granted: true, Unproved: unproved}) })
 	}
 }
 

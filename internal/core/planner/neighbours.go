@@ -45,6 +45,7 @@ type neighbours struct {
 	told int
 	// strays have been reported since the last tidings, and are of no shard here.
 	strays []wire.StrayOn
+	former []formerSelf
 	out    []Letter
 }
 
@@ -53,6 +54,7 @@ func (n *neighbours) Letters() []Letter {
 	p := n.p
 	if p.grown() && int(p.cell) < p.homes && (p.now >= n.due || n.told < p.homes) {
 		n.due, n.told = p.now+tidingsEvery, p.homes
+		n.denounceFormerSelves()
 		for cell := range cluster.CellID(p.homes) {
 			if cell != p.cell {
 				n.tell(cell, n.cells[cell].homes < p.homes)
@@ -147,7 +149,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	}
 	for _, stray := range t.Strays {
 		expect(p, stray.Stray.Shard) // it may be the only trace of a child
-		on := machine{Machine: Machine{Machine: cluster.Machine{Deadline: stray.Deadline}}}
+		on := machine{Machine: Machine{Machine: cluster.Machine{ID: stray.Node, Deadline: stray.Deadline}}}
 		if mayDelete(p, stray.Stray, &on) {
 			ruling.Removed = append(ruling.Removed, stray)
 		}
@@ -178,7 +180,7 @@ func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, ruling *wire.
 		ruling.Moved = append(ruling.Moved, other.Holding)
 	case lodged || p.homeOf(held.Shard) == p.cell:
 		if p.lodgers[held.Shard] = (lodger{held, cell, n.cells[cell].rounds}); s != nil {
-			forget(p, s)
+			n.giveUp(s, held)
 		}
 	}
 }
@@ -207,7 +209,7 @@ func (n *neighbours) Heed(ruling *wire.Ruling) {
 	}
 	for _, latest := range ruling.Moved {
 		if s := n.p.shard(latest.Shard); s != nil && n.holding(s).Before(latest) && s.home != n.p.cell {
-			forget(n.p, s)
+			n.giveUp(s, latest)
 		}
 	}
 }

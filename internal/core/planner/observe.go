@@ -43,6 +43,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 
 	if r.Full || len(r.Resigned) > 0 {
 		p.resignRivals(m, r)
+		p.Neighbours.resignFormerSelves(from, r)
 		p.resign(m, p.resigned(m, r), p.now)
 	}
 	for i := range r.Shards {
@@ -58,19 +59,19 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
 		ack.WantFull, ack.Seq, m.askedAt = true, r.Seq, p.now
 	}
-	judge := func(stray wire.Stray) {
+	for _, stray := range r.Strays {
 		if mayDelete(p, stray, m) {
 			ack.Removed = append(ack.Removed, stray)
 		}
-	}
-	for _, stray := range r.Strays {
-		judge(stray)
 	}
 	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.
 	for i := range r.Shards {
 		c, s := &r.Shards[i].Config, p.shard(r.Shards[i].Shard)
 		if leader := c.On(from); leader != nil && s != nil && (!c.Predates(&s.config) || !p.fleet.lives(c)) {
-			judge(wire.Stray{Shard: r.Shards[i].Shard, Replica: leader.ID})
+			if stray := (wire.Stray{Shard: s.id, Replica: leader.ID}); mayDelete(p, stray, m) {
+				ack.Removed = append(ack.Removed, stray)
+				p.Neighbours.disband(formerSelf{s.id, from, *c})
+			}
 		}
 	}
 	if !ack.WantFull && ack.Removed == nil && ack.Halted == nil && ack.Resumed == nil {
@@ -82,7 +83,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 // mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts as long: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
-	return s != nil && s.config.Removed(stray.Replica) && p.examine(s).state >= degraded && s.lastsAsLongAs(on, p.now)
+	return s != nil && s.config.Disowns(stray.Replica, on.ID) && p.examine(s).state >= degraded && s.lastsAsLongAs(on, p.now)
 }
 
 // lastsAsLongAs reports whether a whole copy is on a machine that is taken no sooner than another.
@@ -157,6 +158,9 @@ func (s *shard) setLeader(m *machine) {
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
 	s := adopt(p, r)
 	if s == nil {
+		if later, lodged := p.lodgers[r.Shard]; lodged {
+			p.Neighbours.noteFormerSelf(formerSelf{r.Shard, from.ID, r.Config}, later.Holding)
+		}
 		return
 	}
 	if p.noteRival(s, from, r); cmp.Or(cmp.Compare(r.Config.Version, s.config.Version), cmp.Compare(r.Term, s.term)) < 0 {

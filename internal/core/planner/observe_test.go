@@ -136,7 +136,7 @@ func TestOnlyRemovedStraysAreConfirmed(t *testing.T) {
 	r.config.NextID = 8
 	r.Observe(1, r.leads(1, 3, 1))
 	strays := []wire.Stray{{Replica: 7}, {Replica: 2}, {Replica: 8}, {Shard: 1, Replica: 1}, {Shard: 99, Replica: 1}}
-	if ack := r.Observe(6, &wire.Report{Seq: 1, Full: true, Strays: strays}); !slices.Equal(ack.Removed, strays[:1]) {
+	if ack := r.Observe(2, &wire.Report{Seq: 1, Full: true, Strays: strays}); !slices.Equal(ack.Removed, strays[:1]) {
 		t.Errorf("removed: %v", ack.Removed)
 	}
 }

@@ -112,6 +112,9 @@ func (w *world) found(machines, voters int) {
 	for _, m := range w.machines {
 		w.start(m, emptyDisk(), nil)
 		m.host.Found(0, cluster.NewConfig(w.records()[:voters]))
+		if r := m.host.replicas[0]; r != nil && voters <= cluster.SavePools {
+			r.voice.doubt = 0 // no shard is founded so small, and so few would not elect in doubt
+		}
 	}
 }
 

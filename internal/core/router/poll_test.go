@@ -137,3 +137,11 @@ func TestTheNearestZoneIsFoundAndKept(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPollIsSettledByAnEarlierConfigurationThanTheRouterKnows(t *testing.T) {
+	w := pollWorld(t)
+	w.router.routes.shards[0].epoch++
+	if w.poll(); w.router.counts.Polled != 0 || w.router.counts.AtLeader != 1 {
+		t.Errorf("the read did not go on to the leader: %+v", w.router.counts)
+	}
+}

@@ -34,15 +34,15 @@ func (d *directory) learnFrom(sender *peer, reply *wire.Reply) {
 	}
 }
 
-// takePlanned takes a planner's routes. An older one than the router's own is taken only in place of one
-// that leads nowhere, as after a recovery. An earlier release's planner gives no epochs, and is believed.
+// takePlanned takes a planner's routes. An older one than the router's own may be of old disks. It is taken only
+// in place of a recovery's that leads nowhere, since an operator may have given that up for the history before it.
 func (d *directory) takePlanned(routes []wire.Route) {
 	for i := range routes {
 		route := &routes[i]
 		if !d.learnDepth(route.Shard, route.Depth) {
 			continue
 		}
-		if s := d.shards[route.Shard]; route.Epoch == 0 || route.Epoch >= s.epoch || d.allRefused(s) {
+		if s := d.shards[route.Shard]; route.Epoch >= s.epoch || (cluster.RecoveryBetween(route.Epoch, s.epoch) && d.allRefused(s)) {
 			d.takeRoute(route)
 		}
 	}

@@ -90,9 +90,10 @@ func TestBetweenItsTurnsAGatewayLeavesThePlannerAlone(t *testing.T) {
 }
 
 func TestARouteThatLeadsNowhereIsAskedForByName(t *testing.T) {
-	for name, epoch := range map[string]uint64{"a later route": 6, "an earlier one, as after a recovery": 4} {
+	const known = cluster.RecoveryLeap + 5
+	for name, epoch := range map[string]uint64{"a later route": known + 1, "an earlier one, as after a recovery": 4} {
 		w := newMapWorld(t, 1, Options{})
-		w.route.Voters = []cluster.NodeID{1}
+		w.route.Epoch, w.route.Voters = known, []cluster.NodeID{1}
 		w.run(time.Second)
 		w.dead[1], w.leader, w.term = true, 6, 2
 		w.route = wire.Route{Epoch: epoch, Term: 0, Voters: []cluster.NodeID{6}}

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"slices"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -30,18 +28,11 @@ func (d *directory) search(id cluster.ShardID, voterAnswers bool) *peer {
 }
 
 // noteGuide takes in whether the node that was asked knew the way.
-func (d *directory) noteGuide(s *shard, c *call, asked *peer, reply *wire.Reply) {
+func (d *directory) noteGuide(s *shard, asked *peer, reply *wire.Reply) {
 	if reply.Status == wire.NotLeader && reply.Leader == 0 {
 		s.refusals.note(s, asked.ID, d.fleet.now.Mono)
 		s.leaderless = min(s.leaderless+1, uint8(len(s.voters)))
 		return
 	}
 	s.leaderless, s.refusals = 0, refusals{}
-	if !c.searching || reply.Route != nil || slices.Contains(s.voters[:], asked.ID) {
-		return
-	}
-	if i := slices.Index(s.voters[:], 0); i >= 0 {
-		s.turn = uint8(i)
-	}
-	s.voters[s.turn], s.epoch = asked.ID, 0 // it is of an earlier release, which sends no routes
 }

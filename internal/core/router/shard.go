@@ -22,7 +22,8 @@ type shard struct {
 	ledTerm uint64
 	// voters has room for a swap in progress, and ends with zeros.
 	voters [cluster.ReplicationFactor + 1]cluster.NodeID
-	// epoch is that of the voters' route, or zero if it is not known.
+	// epoch is that of the voters' route, or zero if it is not known. No answer comes from an earlier configuration:
+	// each request names it, for a leader to refuse, and the router itself checks the answers to polls.
 	epoch uint64
 	// heldAt is when it last held a call, or zero if it has held none since its cell was last asked for the map.
 	heldAt time.Duration

@@ -74,7 +74,7 @@ func (d *directory) forgetLostSplits(route *wire.Route) {
 // child returns the best guess at a shard that comes from this one. A router that is still fetching
 // the map does not count that as a route, since the split may be long past.
 func (s *shard) child(id cluster.ShardID) *shard {
-	child := &shard{id: id, cell: s.cell, leader: s.leader, voters: s.voters, lead: s.lead, leadAt: s.leadAt, routed: s.routed && s.cell.mapped}
+	child := &shard{id: id, cell: s.cell, leader: s.leader, voters: s.voters, epoch: s.epoch, lead: s.lead, leadAt: s.leadAt, routed: s.routed && s.cell.mapped}
 	if s.cell.shards++; child.routed {
 		s.cell.routed++
 	}

@@ -74,6 +74,7 @@ var hazards = []string{
 	standbyPromoted, standbyBuilt, standbysToggled, standbyLost, standbyCalledEarly, standbyPromotedAgain, standbyBesideParking, laggardOrdered,
 	orphanedPrepare, rescueOwed, lastCopyOwed, rolledOut, hintedFleet, distantNotice, tightDisks,
 	shardSplit, splitMissed, hollowLeft, bornDoubtful,
+	twoVotersRestored, threeVotersRestored, movedVotersRestored, cellRestored,
 	twinStarted, twinGaveWay, processKilled, gracefulStop,
 	"state: unsynced records lost", "state: a node set its data aside", "state: cold election", "state: parked",
 	"fault: damaged log", "fault: damaged store", "fault: old disk", "fault: empty disk", "fault: power loss on three members",

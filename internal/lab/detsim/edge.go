@@ -89,7 +89,7 @@ func (w *world) canElect(shard cluster.ShardID, config *cluster.Config, h harm) 
 	for i := range config.Members {
 		switch m, s := w.survivor(shard, &config.Members[i], h); {
 		case s == nil:
-		case s.doubtful && s.replica.Facts().OldDisk && votes(&config.Members[i]):
+		case s.doubtful && s.replica.Facts().OldDisk && s.replica.FoundOld() && votes(&config.Members[i]):
 			// The one that an election does without can stand for only one disk that is known to be old.
 			old = cluster.MemberSet(0).With(i)
 		case s.doubtful || w.superseded(shard, s) || !m.up() || m.stopping || slices.Contains(h.restarted, m):

@@ -20,7 +20,7 @@ func allStories() []func(*stage) {
 		(*stage).carryLargeValue, (*stage).cutAtRandom, (*stage).fillDisks, (*stage).churnAtRandom, (*stage).slowLeader, (*stage).slowEverywhere,
 		(*stage).expireUnderOverload, (*stage).wakeToALifetime, (*stage).slewLeaderClock, (*stage).cutOffFastVoters, (*stage).leapLeaderCounter,
 		(*stage).promoteLaggard, (*stage).loseVoterAndStandby, (*stage).stopGatewayHoldingLocks, (*stage).backUpAmidTransfers, (*stage).upsetTransactions, (*stage).crowdOneGateway, (*stage).countTogether,
-	}, voiceStories()...)
+	}, append(voiceStories(), revivalStories()...)...)
 }
 
 // wakeDeposedLeader pauses a leader in the middle of a read. It wakes to the

@@ -108,6 +108,8 @@ func (s *Shard) dispatch(q *request) {
 		s.refuse(q, wire.NotLeader)
 	case l == nil || l.tip == nil:
 		s.hold(q)
+	case q.KnowsLater(s.group.Config().Version): // this leader is deposed, or was elected by old disks
+		s.front.reply(q, wire.Reply{Status: wire.NotLeader})
 	case s.front.blamed(q):
 		s.refuse(q, wire.Harmful)
 	case q.Write:

@@ -1,0 +1,111 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// tellRevival requires a story to reach its hazard, every answer to be right, and the cluster to heal.
+func tellRevival(t *testing.T, hazard string, play func(*world)) {
+	for seed := range seeds(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 6, 1, 4, func(w *world) {
+				w.setup.onDemand, w.setup.profile, w.setup.copyTime, w.promisesOnly = 0, scripted, 100*time.Millisecond, seed == 0
+				w.foundAndSettle()
+				w.startTraffic()
+				play(w)
+				w.traffic.stopped = true
+				w.awaitAnswers()
+				w.checkHistory() // a forked shard may never heal
+				w.heal()
+				w.useEveryKey()
+				if w.checkHistory(); w.reached[hazard] == 0 {
+					t.Errorf("the story did not reach %q", hazard)
+				}
+			})
+		})
+	}
+}
+
+// inFirstCell has a story told of a shard that the added cell has not taken.
+func inFirstCell(story func(*stage)) func(*world) {
+	return func(w *world) {
+		w.addCell(0)
+		for pool := 0; pool < 2*fullCell && !w.await(15*time.Second, w.grown); pool++ {
+			w.addMachine(spotMachine(pool % w.setup.pools)) // one has joined the first cell
+		}
+		w.awaitHomes()
+		k := w.traffic.keys[slices.IndexFunc(w.traffic.keys, func(k *key) bool { return w.cellOf(k.shard) == 0 })]
+		story(&stage{world: w, key: k, shard: k.shard, near: w.gateways[0], far: w.gateways[1]})
+	}
+}
+
+func TestOldDisksReviveNoShard(t *testing.T) {
+	told := func(story func(*stage)) func(*world) { return func(w *world) { w.tell(story) } }
+	for name, c := range map[string]struct {
+		play   func(*world)
+		hazard string
+	}{
+		"parked on two":  {told((*stage).restoreTwoVoters), twoVotersRestored},
+		"down to three":  {told((*stage).restoreThreeVoters), threeVotersRestored},
+		"moved":          {told((*stage).restoreMovedVoters), movedVotersRestored},
+		"a running cell": {inFirstCell((*stage).restoreFirstCell), cellRestored},
+		"a stopped cell": {inFirstCell((*stage).restoreStoppedCell), cellRestored},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tellRevival(t, c.hazard, c.play)
+		})
+	}
+}
+
+// restoreStoppedCell takes the snapshots after a graceful stop of all. So no witness remembers that the stop was claimed.
+func (s *stage) restoreStoppedCell() {
+	s.rest()
+	s.pass(10 * time.Second)
+	cell := s.inCell(0)
+	for _, m := range cell {
+		s.stop(m, true, func() {})
+	}
+	s.pass(2 * time.Second)
+	taken := snapshot(cell)
+	for _, m := range cell {
+		s.boot(m)
+	}
+	s.awaitHealth("after a graceful stop", healTime)
+	s.restoreDrained(taken, cellRestored)
+}
+
+// Disks from before the other cell cannot know that anyone is missing, so while they are cut off they elect leaders.
+// A gateway that knows better must not use those, and they must go once the cells are in touch.
+func TestAFormerSelfServesNoGatewayThatKnowsBetter(t *testing.T) {
+	tellRevival(t, cellRestored, func(w *world) {
+		w.promisesOnly = true
+		w.pass(3 * time.Second)
+		taken := snapshot(w.running())
+		inFirstCell(func(s *stage) {
+			if !s.drainAll(taken.of) {
+				return
+			}
+			s.rest()
+			for _, k := range s.traffic.keys {
+				s.call(s.near, k, s.drawWrite(k))
+			}
+			mend := s.sever(append(hostsOf(taken.of), &s.near.host)...)
+			s.swapDisks(taken)
+			s.pass(unheardFor)
+			s.reachedIf(slices.ContainsFunc(taken.of, func(m *machine) bool { return m.node.Stats().Leaders > 0 }), cellRestored)
+			for range 10 {
+				for _, k := range s.traffic.keys {
+					s.submit(s.near, k, pick(s.world, k.read(), s.drawWrite(k)), func() {})
+				}
+				s.pass(2 * time.Second)
+			}
+			s.awaitAnswers()
+			mend()
+		})(w)
+	})
+}

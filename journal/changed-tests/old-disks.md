@@ -1,0 +1,10 @@
+# Tests that changed with the rules for old disks
+
+| Test | Change | Why |
+|---|---|---|
+| `TestCarries` | Two or three doubtful voters no longer carry | That was [the bug](../bugs/old-disks-of-a-parked-shard.md) |
+| `TestARouteThatLeadsNowhereIsAskedForByName` | Its case "as after a recovery" now has a recovery's leap between the two versions. They were 5 and 4 | Going back without a recovery was [the bug](../bugs/old-disks-of-a-moved-shard.md) |
+| The replicas' stories that found a shard on three voters | Those begin admitted. The stories are the same | No cluster founds such a shard, and three doubtful voters no longer elect |
+| The simulation's `canElect` | It takes a disk for old only if a witness has found it so, as before | The facts now also call a disk old while its cluster is unheard. Such a shard must still heal by itself |
+| `TestOnlyRemovedStraysAreConfirmed` | Member 2 is reported by its own node, and no longer by node 6 | A member's id on another node is of a former self, and is deleted |
+| The plant "a lone voter that elects itself after a restart" | It moved with its rule | |

@@ -1,0 +1,39 @@
+package mutants
+
+import "testing"
+
+func TestRevivalMutants(t *testing.T) {
+	t.Parallel()
+	const formerSelf = "TestAFormerSelfServesNoGatewayThatKnowsBetter"
+	revives := func(story string) catcher { return simulated("TestOldDisksReviveNoShard/"+story, notLinearizable) }
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"two doubtful voters elect": {revives("parked_on_two"),
+			edit{"base/cluster/tally.go", "2*toleratedOldDisks > all", "all == 1"}},
+		"three doubtful voters elect": {revives("down_to_three"),
+			edit{"base/cluster/tally.go", "2*toleratedOldDisks > all", "all <= 2"}},
+		"a silent cell vouches for a disk": {revives("moved"),
+			edit{"core/node/hearing.go", "return lead > 0", "return true"}},
+		"a silent other cell vouches for a disk": {revives("a_running_cell"),
+			edit{"core/node/hearing.go", " && s.unheardCells() == nil", ""}},
+		"a removed replica keeps its vote": {revives("a_running_cell"),
+			edit{"core/replica/former.go", "r != nil && r.ID() == name.Replica", "r != nil && false"}},
+		"witnesses on old disks are enough": {revives("a_stopped_cell"),
+			edit{"core/node/witness.go", "Unproved: unproved", "Unproved: false"}},
+		"a leader serves a gateway that knows a later configuration": {simulated(formerSelf, ""),
+			edit{"base/wire/request.go", "return q.WantedEpoch > epoch+1", "return false"}},
+		"a gateway goes back to an older route": {simulated(formerSelf, ""),
+			edit{"core/router/routes.go", "cluster.RecoveryBetween(route.Epoch, s.epoch) && ", ""}},
+		"a gateway takes an older configuration's attestations": {catcher{"core/router", "TestNoPollIsSettledByAnEarlier", "did not go on"},
+			edit{"core/router/poll.go", "Epoch.Version < s.epoch", "Epoch.Version < s.epoch && false"}},
+		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),
+			edit{"core/planner/neighbours.go", "\t\tn.denounceFormerSelves()\n", ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}
