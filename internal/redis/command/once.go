@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -57,6 +58,8 @@ type Once struct {
 
 	life int64
 	unit timeUnit
+	// place is where it stands among its transaction's commands.
+	place int
 }
 
 // ParseOnce reads the words of a ONCE. It does not check the command.
@@ -163,7 +166,7 @@ func transactionOnce(encoded [][]byte) (found *Once, others []Args, err error) {
 			return nil, nil, errTokenTwice
 		default:
 			o, _ := ParseOnce(args)
-			found = &o
+			found, o.place = &o, len(others)
 		}
 	}
 	return found, others, nil
@@ -198,7 +201,10 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	expiry, _ := x.expiryOf(o.life, o.unit) // by the time of the record's shard
 	digest, start := digestOf(x.db, transaction, commands), len(x.out)
 	if h.exists() {
-		return replay(x, h.payload, digest)
+		if err := replay(x, h.payload, digest); err != nil || !transaction {
+			return err
+		}
+		return o.restorePlace(x, &h, x.out[start:])
 	}
 	record, err := run()
 	if err != nil || !record {
@@ -209,8 +215,10 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 		return err
 	}
 	h.kind, h.expiry, h.payload = stringKind, expiry, slices.Concat(digest, []byte{byte(x.proto)}, x.out[start:])
-	x.save(&h)
-	return x.exceeded()
+	if x.save(&h); transaction {
+		err = o.recordPlace(x, &h, x.out[start:])
+	}
+	return cmp.Or(err, x.exceeded())
 }
 
 // find returns the token's record at any tag of some commands, or else its place at the first.
@@ -231,8 +239,10 @@ func (o *Once) find(x *request, commands []Args) (first head, err error) {
 		return first, errTokenNoKey
 	}
 	// Other writes queue behind the first row that a request reads, which had better be the one that they share.
-	if _, err := x.load(keys[0]); err != nil {
-		return first, err
+	if x.image() == nil {
+		if _, err := x.load(keys[0]); err != nil {
+			return first, err
+		}
 	}
 	var last uint64
 	for i, key := range keys {

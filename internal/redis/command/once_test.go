@@ -211,3 +211,18 @@ func TestAScriptThatCatchesARefusalHasRun(t *testing.T) {
 	}
 	s.expect("$1", "get", "{text}n")
 }
+
+func TestARepeatHasItsTokensReplyInItsOwnPlace(t *testing.T) {
+	replies := map[string]string{
+		"once t,set a b,incr {a}n,get a": "*[+OK +OK 1 $b]", "set a b,incr {a}n,once t,get a": "*[+OK 1 +OK $b]", "set a b,incr {a}n,get a,once t": "*[+OK 1 $b +OK]",
+	}
+	for first := range replies {
+		s := newShard(t)
+		s.expect(replies[first], execWords(nil, strings.Split(first, ",")...)...)
+		for repeat, want := range replies {
+			s.expect(want, execWords(nil, strings.Split(repeat, ",")...)...)
+		}
+		s.expect("*[+OK 1 2]", execWords(nil, "once u", "incr n", "incr n")...)
+		s.expect("*[1 2 +OK]", execWords(nil, "incr n", "incr n", "once u")...)
+	}
+}

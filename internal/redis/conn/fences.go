@@ -11,6 +11,8 @@ const anyTag = 0
 // fence stands for a connection's writes in flight or about to be, when its client has gone or may have. Other connections'
 // commands on their tags wait for them to end. Unlike a write that is given up, they are still retried.
 type fence struct {
+	// number is from one, in the order in which they were raised.
+	number  uint64
 	tags    []uint64
 	waiters []*waiter
 }
@@ -23,9 +25,10 @@ type waiter struct {
 
 // fences finds the fences on a tag. It is safe for concurrent use.
 type fences struct {
-	any   atomic.Bool
-	mu    sync.Mutex
-	byTag map[uint64]map[*fence]struct{}
+	any    atomic.Bool
+	mu     sync.Mutex
+	raised uint64
+	byTag  map[uint64]map[*fence]struct{}
 }
 
 func (fs *fences) raise(f *fence, tags []uint64) {
@@ -40,7 +43,10 @@ func (fs *fences) raise(f *fence, tags []uint64) {
 		}
 		fs.byTag[tag][f] = struct{}{}
 	}
-	f.tags = append(f.tags, tags...)
+	if f.tags = append(f.tags, tags...); f.number == 0 {
+		fs.raised++
+		f.number = fs.raised
+	}
 	fs.any.Store(true)
 }
 
@@ -88,6 +94,28 @@ func (fs *fences) await(w *waiter, first uint64, others []uint64, except *fence)
 	add(first)
 	for _, tag := range others {
 		add(tag)
+	}
+}
+
+// standing returns a way to ask whether a tag is still behind any of the fences so far, but for one. It is nil if there are none.
+func (fs *fences) standing(except *fence) func(tag uint64) bool {
+	if !fs.any.Load() {
+		return nil
+	}
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	last := fs.raised
+	return func(tag uint64) bool {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		for _, on := range [...]uint64{tag, anyTag} {
+			for f := range fs.byTag[on] {
+				if f != except && f.number <= last {
+					return true
+				}
+			}
+		}
+		return false
 	}
 }
 

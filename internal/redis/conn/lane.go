@@ -206,6 +206,9 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	case !p.shared.pressed():
 		p.distribute(l, result.Body)
 	case size == 0 && !p.shared.finishes(lightBytes), size > opBytes && !l.write && !p.shared.finishes(p.held+size):
+		if p.withholds(l, errOverloaded) {
+			return
+		}
 		p.putOff(l)
 	case size > opBytes && !p.shared.finishes(0):
 		p.fail(l, errReplyDropped)

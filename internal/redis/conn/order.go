@@ -76,13 +76,16 @@ func (p *pipeline) startBatch(n int) {
 
 func (p *pipeline) requestOf(o *op) txn.Request {
 	u := command.Unpack(o.body)
-	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Waited: p.waited(o)}
+	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Fenced: o.behindFence, Waited: p.waited(o)}
 }
 
 // finishBatch takes in the results of the first commands of a batch.
 func (p *pipeline) finishBatch(results []txn.Result) {
 	l := &p.queue
 	p.shared.calls.Add(int64(-l.sent))
+	if p.lacksRoom(l.ops[0], results[0].Reply) {
+		results[0] = txn.Result{Err: errOverloaded}
+	}
 	if p.batched, p.giveUpAt = false, 0; results[0].Err != nil && p.withholds(l, results[0].Err) {
 		return
 	}
@@ -95,11 +98,16 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	p.endCall(l)
 }
 
+// lacksRoom reports whether there is no memory for a read's reply.
+func (p *pipeline) lacksRoom(o *op, reply []byte) bool {
+	return len(reply) > opBytes && !o.write && !p.shared.finishes(p.held+len(reply)) && p.shared.pressed()
+}
+
 func (p *pipeline) takeResult(o *op, result txn.Result) {
 	size, err := len(result.Reply), result.Err
 	switch {
 	case err != nil || !p.shared.pressed():
-	case size > opBytes && !o.write && !p.shared.finishes(p.held+size):
+	case p.lacksRoom(o, result.Reply):
 		err = errOverloaded
 	case size > opBytes && !p.shared.finishes(0):
 		err = errReplyDropped

@@ -48,6 +48,8 @@ type op struct {
 	came, queued time.Duration
 	// fenced means that it has waited long for fences, and so keeps to its own deadline.
 	fenced bool
+	// behindFence is its txn.Request.Fenced, for the tags that it does not name.
+	behindFence func(tag uint64) bool
 	// patient means that it is a read which may wait, if it is alone.
 	patient bool
 	// job, if not nil, is in place of a body.

@@ -109,6 +109,7 @@ func (c *session) resume() bool {
 func (c *session) enqueue(o op, then func()) {
 	c.count()
 	o.came, o.queued, o.patient = c.came, c.began, o.patient && !c.impatient
+	o.behindFence = c.shared.fences.standing(c.pipe.fence)
 	if lifted := c.pipe.fencesOn(o.hash, o.others, o.write); lifted != nil {
 		c.enqueueAfter(lifted, o, then)
 	} else {

@@ -48,3 +48,32 @@ func TestAStrayedScriptWhoseOutcomeIsUnknownDoesNotRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosedConnectionsWriteDoesNotLandAfterAScriptThatStraysToItsKey(t *testing.T) {
+	for _, name := range []string{"ordered", "unordered"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if strings.Contains(string(call.Body), "slow") {
+					time.Sleep(batchGrace / 2)
+				}
+				return apply()
+			}
+			w.prompt = true
+			ahead, closing, later := w.dial(), w.dial(), w.dial()
+			later.ask("client setname " + name)
+			ahead.send("mset orders slow a 1 b 1 c 1")
+			w.run(ms)
+			closing.send("mset k old orders 1 a 2 b 2 c 2")
+			w.run(ms)
+			closing.close()
+			w.run(ms)
+			reply := later.ask("eval return(redis.call('set',ARGV[1],'new')) 0 k")
+			w.run(time.Second)
+			if value := later.ask("get k"); reply != "+OK" || value != "$new" {
+				t.Errorf("%s: the script got %s, and the key has %s", name, reply, value)
+			}
+			w.finish()
+		})
+	}
+}

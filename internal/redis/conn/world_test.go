@@ -43,6 +43,8 @@ type world struct {
 	refusals float64
 	// losesSteps lets the steps of transactions end as UNKNOWN too, and now and then has all shards stall under their tries.
 	losesSteps bool
+	// prompt has calls reach their shards at once.
+	prompt bool
 
 	// arrived has what other goroutines have left for this one.
 	mu      sync.Mutex
@@ -148,6 +150,8 @@ func (w *world) Submit(calls ...router.Call) {
 		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + min(hold, cmp.Or(call.Within, hold))}
 		if w.calls = append(w.calls, f); call.Patience != router.Exempt && w.random.Float64() < w.refusals {
 			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "overloaded"}})
+		} else if w.prompt {
+			w.after(0, func() { w.try(f) })
 		} else {
 			w.after(w.upTo([]time.Duration{2 * ms, 2 * ms, 2 * ms, 50 * ms}[w.random.IntN(4)]), func() { w.try(f) })
 		}

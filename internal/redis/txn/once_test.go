@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -105,4 +106,21 @@ func TestTheSweepIsToldOfATokenThatATransactionCommits(t *testing.T) {
 	if due := w.cluster.Shard(w.shardOf(k[0])).Last.NextExpiry; due <= cluster.Millis(time.Now().UnixMilli()) {
 		t.Errorf("the next expiry is %d", due)
 	}
+}
+
+func TestTheRepeatOfALargeOrderGetsItsFirstReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, order := newWorld(t, 8), multi("once t")
+		for _, key := range w.keysApart(3) {
+			order.Commands = append(order.Commands, [][]byte{[]byte("set"), []byte(key), make([]byte, 7<<19)})
+		}
+		for range 2 {
+			w.want(order, `*[+"OK" +"OK" +"OK" +"OK"]`)
+		}
+		order.Commands[0] = multi("once other").Commands[0]
+		if w.value(order).Err() == nil {
+			t.Error("a new order has read more than the limit")
+		}
+		w.settled()
+	})
 }

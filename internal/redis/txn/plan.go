@@ -31,6 +31,11 @@ type item struct {
 	// token is that of a whole transaction, which is then computed as one command, with its watches.
 	token []byte
 
+	// fencedOn is a tag for which it waits, or zero: see Request.Fenced.
+	fencedOn uint64
+	// tokensFirst means that its keys are fetched only once its tokens are found unused.
+	tokensFirst bool
+
 	ended  bool
 	result Result
 }
@@ -244,15 +249,22 @@ func (p *plan) compute(owners cluster.Map, items []*item) {
 			p.all.AddScript(it.DB, it.Commands[0])
 		}
 		for key, token := range command.WatchedKeys(it.Watches) {
-			to := p.partOf(owners, cluster.Hash(key))
-			to.keys = append(to.keys, command.WatchedRow(token))
+			if to := p.partOf(owners, cluster.Hash(key)); !it.tokensFirst {
+				to.keys = append(to.keys, command.WatchedRow(token))
+			}
 		}
+		placed := it.token == nil
 		for _, c := range it.commands {
 			keys, step := c.spec.KeysIn(c.args)
 			for i := range c.shards {
 				key := keys[i*step]
 				to := p.partOf(owners, cluster.Hash(key))
-				to.names, to.keys = append(to.names, key), append(to.keys, command.KeyRow(c.db, key))
+				if !placed {
+					to.keys, placed = append(to.keys, command.TokenRow(command.PlaceToken(it.token), key)), true
+				}
+				if to.names = append(to.names, key); !it.tokensFirst {
+					to.keys = append(to.keys, command.KeyRow(c.db, key))
+				}
 				for _, token := range [...][]byte{it.token, c.token} {
 					if token != nil {
 						to.keys = append(to.keys, command.TokenRow(token, key))

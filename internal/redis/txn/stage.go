@@ -29,6 +29,8 @@ func (c *computation) bePatient() []ask {
 // finish makes the result of a run final. One that changes nothing, and has locked nothing, ends as a read.
 func (c *computation) finish() {
 	switch r := c.result; {
+	case c.meetsFence():
+		c.turnBack()
 	case !c.held && len(r.Changes) == 0 && (r.Told == 0 || !c.write):
 		c.conclude(r.Replies, r)
 	case c.held && r.Expired > r.Earliest:

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -11,7 +12,7 @@ import (
 func (j *job) followStray() {
 	for _, it := range j.items {
 		there := j.blamed == nil || slices.ContainsFunc(it.shards, func(shard cluster.ShardID) bool { return slices.Contains(j.blamed, shard) })
-		if there && it.has(func(s *command.Spec) bool { return s.Has(command.Script | command.Wraps) }) {
+		if there && it.has(mayStray) {
 			it.computed, it.strayed = true, true
 		}
 	}
@@ -20,6 +21,36 @@ func (j *job) followStray() {
 	} else {
 		j.stream.start(j.run)
 	}
+}
+
+func mayStray(s *command.Spec) bool { return s.Has(command.Script | command.Wraps) }
+
+// fencePause is how often a job looks whether a fence has been lifted.
+const fencePause = 2 * time.Millisecond
+
+// meetsFence reports whether a script must wait for one of the tags that an attempt has come to.
+func (a *attempt) meetsFence() (met bool) {
+	for _, it := range a.items {
+		if it.Fenced == nil || !it.has(mayStray) {
+			continue
+		}
+		for _, p := range a.plan.parts {
+			tags := append([]uint64{p.tags.hash}, p.tags.all...)
+			if i := slices.IndexFunc(tags, it.Fenced); i >= 0 {
+				it.fencedOn, met = tags[i], true
+			}
+		}
+	}
+	return met
+}
+
+// awaitsFence reports whether a job still has to. It then comes to the yard later.
+func (j *job) awaitsFence() bool {
+	waits := slices.ContainsFunc(j.items, func(it *item) bool { return it.fencedOn != 0 && it.Fenced(it.fencedOn) })
+	if waits {
+		j.stream.c.options.After(fencePause, func() { j.stream.enter(func() { j.unless(j.obstacle(), j.arrive) }) })
+	}
+	return waits
 }
 
 // strayTo notes a shard that a request's script has come to. So it is the one to wait or to fail, if that shard does not serve.
@@ -31,7 +62,7 @@ func (it *item) strayTo(shard cluster.ShardID) (isNew bool) {
 	return !known
 }
 
-// turnBack ends an attempt that has come to a shard which is away. Its requests wait for that like any that name it, holding nothing.
+// turnBack ends an attempt that has come to a shard which is away, or to a fence. Its requests wait for that like any that name it, holding nothing.
 func (a *attempt) turnBack() {
 	a.giveUp(func() {
 		if a.isCarrier() {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -290,10 +291,18 @@ func (j *job) declined(reply []byte) {
 		j.followStray()
 	case len(j.items) > 1 || j.isCarrier():
 		j.breakUp(len(j.items)/4, math.MaxInt64)
+	case j.items[0].mayBeRepeat(reply):
+		j.items[0].tokensFirst, j.run.overdue = true, true
+		s.start(j.run)
 	default:
 		j.items[0].answer(reply)
 		s.finish(j.run)
 	}
+}
+
+// mayBeRepeat reports whether a request was declined for the size of its keys, which it does not need if it has run before.
+func (it *item) mayBeRepeat(reply []byte) bool {
+	return !it.tokensFirst && bytes.Equal(reply, resp.AppendError(nil, command.ErrComputedSize)) && it.has(func(s *command.Spec) bool { return s.Has(command.Wraps) })
 }
 
 // breakUp ends a job that has changed nothing, and starts on fewer of its requests. Batches stay that small for longest at most.

@@ -60,7 +60,9 @@ func appendWatched(keys []uint64, tokens []byte) []uint64 {
 
 // arrive brings a job to the yard, once its shards are known to answer.
 func (j *job) arrive() {
-	j.leavePlaces()
+	if j.leavePlaces(); j.awaitsFence() {
+		return
+	}
 	if !j.write && !j.locksRefused && len(j.items) > 1 && j.stream.c.yard.holdsAny(j) {
 		j.locks = true // by itself it would find that key changed
 	}
