@@ -24,7 +24,10 @@ const (
 
 var shutReply = resp.AppendError(nil, command.ErrShut)
 
-var errReplyDropped = &router.Error{Outcome: router.ErrUnknown, Reason: "the gateway had no memory for the reply"}
+var (
+	errReplyDropped = &router.Error{Outcome: router.ErrUnknown, Reason: "the gateway had no memory for the reply"}
+	errReadDropped  = &router.Error{Outcome: router.ErrNotApplied, Reason: string(errOverloaded[len(notApplied):])}
+)
 
 // lane is unanswered commands that take effect in order: a connection's queue, or those on one
 // hash tag. Calls in flight together have no order, so a lane has one at a time, which carries
@@ -206,7 +209,7 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	case !p.shared.pressed():
 		p.distribute(l, result.Body)
 	case size == 0 && !p.shared.finishes(lightBytes), size > opBytes && !l.write && !p.shared.finishes(p.held+size):
-		if p.withholds(l, errOverloaded) {
+		if p.withholds(l, errReadDropped) {
 			return
 		}
 		p.putOff(l)

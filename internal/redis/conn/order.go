@@ -84,7 +84,7 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	l := &p.queue
 	p.shared.calls.Add(int64(-l.sent))
 	if p.lacksRoom(l.ops[0], results[0].Reply) {
-		results[0] = txn.Result{Err: errOverloaded}
+		results[0] = txn.Result{Err: errReadDropped}
 	}
 	if p.batched, p.giveUpAt = false, 0; results[0].Err != nil && p.withholds(l, results[0].Err) {
 		return

@@ -37,7 +37,7 @@ func mayPass(err error) bool {
 		return cause.Blame != router.OnRequest
 	}
 	coded, _ := errors.AsType[resp.Error](err)
-	return coded == errSurveys || coded == errOverloaded
+	return coded == errSurveys
 }
 
 // timeToWait returns how long the connection's first command may still wait.
