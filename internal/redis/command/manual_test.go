@@ -38,7 +38,7 @@ Input past a limit gets an error and changes nothing. The connection stays open.
 | Rows that a script, or a command that moves or combines values, reads across shards, and again those that it writes | %d MiB |
 | Reply | %d MiB |
 | Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes), %d rows and %d MiB written, and %d MiB of memory |
-| ~MATCH~ pattern | %d bytes |
+| ~MATCH~ or ~CONFIG GET~ pattern | %d bytes. ~CONFIG GET~ takes 256 of them |
 | Script source | %d KiB |
 | Script run | %d steps, of about 10 ns, and %d MiB allocated |
 | ~WATCH~ on an absent key | at least %v minutes; later, ~EXEC~ may get ~EXECABORT~ |
