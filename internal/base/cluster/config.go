@@ -63,6 +63,8 @@ type Config struct {
 	Skipped IDRanges `json:"skipped,omitempty"`
 	// Depth says which hashes the shard owns: see Spec.Hashes. A split is the change that raises it. It needs Format6.
 	Depth Depth `json:"depth,omitempty"`
+	// Absent are the nodes that were dropped in the present wave while silent or ailing. Their disks may be the last with the shard. It needs Format7.
+	Absent []NodeID `json:"absent,omitempty"`
 }
 
 // IDRange is the replica ids from From up to, and without, To.

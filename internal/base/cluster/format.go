@@ -34,6 +34,7 @@ const Format6 Format = 6
 //
 //   - an exchange's place within one entry's keyspace events
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
+//   - the absent nodes of a configuration
 //   - transactions that carry each script's source once
 //   - the command _doubt, restores of some hashes by the nodes, and the refusal of older programs' backups
 const Format7 Format = 7

@@ -105,6 +105,8 @@ type Notice struct {
 	At cluster.Millis
 	// Final means that the process has been told to end, so that to outlive the deadline is no false alarm.
 	Final bool
+	// Lasting means that the notice stands until the cloud withdraws it, however late the machine is taken.
+	Lasting bool
 	// Reclaimed means that the cloud has given notice, and not only a signal, which may be for a shutdown.
 	Reclaimed bool
 	// AtRisk is a hint that a notice may follow. The node lets it expire.

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// outlivedAfter is how long past its deadline a machine takes the notice for a false alarm.
+	// outlivedAfter is how long past its deadline a machine takes a notice for a false alarm, if that is neither final nor lasting.
 	outlivedAfter = 5 * time.Second
 	// LongestNotice is what AWS gives, the most of any cloud whose notices can be outlived.
 	LongestNotice = 2 * time.Minute
@@ -30,9 +30,9 @@ type health struct {
 	// came is when the notice did, in running time, and left is Notice.Left.
 	came cluster.Millis
 	left time.Duration
-	// dated is Notice.At, final is Notice.Final, and reclaimed is Notice.Reclaimed.
-	dated            cluster.Millis
-	final, reclaimed bool
+	// dated is Notice.At, and the rest are the fields of Notice with those names.
+	dated                     cluster.Millis
+	final, lasting, reclaimed bool
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// probing is when an empty write to the log began, until it is durable.
@@ -47,7 +47,7 @@ func (n *Node) Notify(notice Notice) {
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
 		n.health.came, n.health.left = n.clock.Time(), max(notice.Left, 0)
-		n.health.final, n.health.reclaimed = notice.Final, notice.Reclaimed
+		n.health.final, n.health.lasting, n.health.reclaimed = notice.Final, notice.Lasting, notice.Reclaimed
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
@@ -109,7 +109,7 @@ func (n *Node) timeNotice() {
 		}
 	}
 	counted := n.now.Mono > h.doomedAt+outlivedAfter && (old || n.clock.Time() > h.came.Add(h.left+outlivedAfter))
-	if !h.final && counted && (h.dated == 0 || past > outlivedAfter) {
+	if !h.final && !h.lasting && counted && (h.dated == 0 || past > outlivedAfter) {
 		h.doomedAt = 0
 	}
 }

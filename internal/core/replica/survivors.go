@@ -75,7 +75,7 @@ func survivorsOf(l *leader) iter.Seq[survivors] {
 // survivorsPast also returns the first deadline among them.
 func survivorsPast(l *leader, due cluster.Millis) (s survivors, next cluster.Millis) {
 	h := l.r.host
-	s, next = survivors{due: due, away: l.r.absentee.mayReturn(h, due), pledged: math.MaxUint64}, noDeadline
+	s, next = survivors{due: due, away: absenteeOutlasts(l.r, due), pledged: math.MaxUint64}, noDeadline
 	for i := range l.followers {
 		f := &l.followers[i]
 		if f.contact == refusing || !h.diskOutlasts(f.peer, due) {
@@ -110,24 +110,6 @@ func awaitedCopies(l *leader) (set cluster.MemberSet) {
 		}
 	}
 	return set
-}
-
-// absentee is a survivor that was dropped while it was silent, to make way for another copy. Its disk may still be the last with the shard.
-type absentee struct {
-	node cluster.NodeID
-	// notice is the deadline of this replica's machine at that time, which tells one wave from the next.
-	notice cluster.Millis
-}
-
-// noteAbsentee takes in that a member has been removed. Every replica does, since any may lead next.
-func noteAbsentee(r *Replica, node cluster.NodeID) {
-	if p := r.host.Roster.Get(node); amongThreeDoomed(r) && r.host.diskOutlasts(p, r.host.self().Deadline) && (p.Silent() || p.Ailing) {
-		r.absentee = absentee{node, r.host.self().Deadline}
-	}
-}
-
-func (a absentee) mayReturn(h *Host, due cluster.Millis) bool {
-	return a.notice.Sub(h.self().Deadline).Abs() < parkAhead && h.diskOutlasts(h.Roster.Get(a.node), due)
 }
 
 // diskOutlasts reports whether a recovery may find a machine's disk after a deadline, however the machine is now.

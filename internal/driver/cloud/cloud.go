@@ -33,7 +33,7 @@ type Word struct {
 	Ahead time.Duration
 	// Dated means that the cloud has named Deadline, but not its own time, so that Ahead is not known.
 	Dated bool
-	// Lasting means that Deadline is only the earliest time, so that to outlive it is no false alarm.
+	// Lasting means that Deadline is only the earliest time, so that the notice is never a stale one.
 	Lasting bool
 	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.
 	Hint string
@@ -67,9 +67,9 @@ type Place struct{ Type, Family, Zone string }
 // Pool names the machines of this type in this zone.
 func (p Place) Pool() string { return p.Type + "/" + p.Zone }
 
-// Watch polls until the context ends, and calls notify whenever the word changes. A notice whose time
-// is garbled or already past means "at any moment", and so does a lasting one once it is due. Those are
-// repeated, however long a poll takes and whether or not it succeeds.
+// Watch polls until the context ends, and calls notify whenever the word changes. A notice that is due
+// means "at any moment", and is repeated until the cloud withdraws it, however long a poll takes and whether or not it succeeds.
+// But AWS leaves a notice in place if it fails to take the machine. So one that was never seen ahead of its time ends by itself.
 func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func(node.Notice)) {
 	words := make(chan Word)
 	var polling sync.WaitGroup
@@ -79,6 +79,7 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 	defer ticker.Stop()
 	var last Word
 	var told, remindUntil, dueAt time.Time
+	foreseen := false
 	for {
 		select {
 		case word := <-words:
@@ -94,15 +95,18 @@ func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func
 					}
 					dueAt = told.Add(notice.Left)
 				}
+				foreseen = word.Doomed && (foreseen || notice.Left > 0)
+				notice.Lasting = foreseen || word.Lasting
 				notify(notice)
 			}
 			last = word
 		case <-ticker.C:
 			now := time.Now()
-			due := last.Lasting && now.After(dueAt)
+			lasting := foreseen || last.Lasting
+			due := lasting && now.After(dueAt)
 			if (now.Before(remindUntil) || due) && now.Sub(told) >= remindAfter {
 				told = now
-				notify(node.Notice{Doomed: true})
+				notify(node.Notice{Doomed: true, Lasting: lasting})
 			}
 		case <-ctx.Done():
 			return

@@ -257,7 +257,7 @@ func TestWatchTellsOnlyOfChanges(t *testing.T) {
 		var got []node.Notice
 		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}, {}}},
 			slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
-		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval, At: at}, {}, {Doomed: true}, {Doomed: true}, {}}
+		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval, At: at, Lasting: true}, {}, {Doomed: true}, {Doomed: true}, {}}
 		if !slices.Equal(got, want) {
 			t.Fatalf("got %+v", got)
 		}
@@ -342,6 +342,27 @@ func TestALastingNoticeOutlastsAnOutageOfTheService(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The hint changes after the deadline, which must not make the notice look stale.
+func TestASpotNoticeStandsUntilItIsWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		due := time.Now().Add(20 * time.Second)
+		words := slices.Concat(slices.Repeat([]*Word{{Doomed: true, Deadline: due}}, 100),
+			slices.Repeat([]*Word{{Doomed: true, Deadline: due, Hint: "a"}}, 1000), []*Word{{}})
+		var last node.Notice
+		Watch(ctx, &script{words: words}, slog.New(slog.DiscardHandler), func(n node.Notice) {
+			if n.Lasting != n.Doomed || time.Since(due) >= 5*time.Second {
+				t.Errorf("%+v, %v after the last deadline", n, time.Since(due))
+			}
+			last, due = n, time.Now().Add(n.Left)
+		})
+		if last.Doomed {
+			t.Error("the withdrawal was not passed on")
+		}
+	})
 }
 
 func TestASlowAWSServiceHidesNoNotice(t *testing.T) {

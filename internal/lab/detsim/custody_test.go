@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestTheOnlyNewCopyIsStoredWithTheWritesOfItsFetch(t *testing.T) {
 	inStory(t, func(t *testing.T, s *stage) {
 		last := s.idleMachine()
 		s.setup.copyTime = 12 * time.Second
-		s.takeWithNotice(shortNotice, s.machinesWhere(func(m *machine) bool { return m != last })...)
+		s.takeWithNotice(shortNotice, s.allBut(last)...)
 		s.pass(2 * time.Second)
 		s.mustWrite("writes stop for a copy", time.Second)
 		if s.crashOnceStored(t, last, shortNotice); s.reached[writePledged] == 0 {
@@ -53,7 +54,7 @@ func TestNoWriteIsSavedThatACopyHasNotPledged(t *testing.T) {
 		last := s.idleMachine()
 		s.setup.copyTime = 12 * time.Second
 		s.withhold(wire.Sequel)
-		s.takeWithNotice(shortNotice, s.machinesWhere(func(m *machine) bool { return m != last })...)
+		s.takeWithNotice(shortNotice, s.allBut(last)...)
 		s.crashOnceStored(t, last, shortNotice)
 	})
 }
@@ -63,7 +64,7 @@ func TestNoWriteIsSavedEarlyInALongNoticeWhileTheSurvivorIsAway(t *testing.T) {
 	inStory(t, func(t *testing.T, s *stage) {
 		last, second := s.followers[0], s.idleMachine()
 		s.setup.copyTime = time.Hour
-		s.takeWithNotice(time.Minute, s.machinesWhere(func(m *machine) bool { return m != last && m != second })...)
+		s.takeWithNotice(time.Minute, s.allBut(last, second)...)
 		s.pass(time.Second)
 		s.crash(last)
 		for range 60 {
@@ -89,7 +90,7 @@ func TestANewLeaderTakesWritesDuringTheLastCopy(t *testing.T) {
 			s.loadBallast()
 			last := s.idleMachine()
 			s.setup.copyTime = time.Hour
-			for _, m := range s.machinesWhere(func(m *machine) bool { return m != last }) {
+			for _, m := range s.allBut(last) {
 				s.announce(m, shortNotice)
 			}
 			s.pass(2 * time.Second)
@@ -98,5 +99,108 @@ func TestANewLeaderTakesWritesDuringTheLastCopy(t *testing.T) {
 			s.pass(2 * time.Second)
 			s.mustWrite("a new leader stops writes for a copy", time.Second)
 		})
+	})
+}
+
+// crashUntilDropped has a learner's machine down until its shard has gone on without it.
+func (s *stage) crashUntilDropped(t *testing.T, m *machine) {
+	member := func() bool { return s.ledger(s.shard).newest().On(m.id) != nil }
+	if !s.await(10*time.Second, member) {
+		t.Fatalf("%s has not become a member", m.name)
+	}
+	if s.crash(m); !s.await(20*time.Second, func() bool { return !member() }) {
+		t.Fatalf("%s is still a member: %s", m.name, configText(s.ledger(s.shard).newest()))
+	}
+}
+
+// writeUntilAlone has clients write until all other machines have gone. The last then works again.
+func (s *stage) writeUntilAlone(t *testing.T, last *machine) {
+	for slices.ContainsFunc(s.allBut(last), (*machine).up) {
+		s.start(s.near, s.drawWrite(s.key))
+		s.pass(time.Second / 2)
+	}
+	if last.health.hung = false; !last.up() {
+		s.boot(last)
+	}
+	s.mustRecoverWhole(t)
+}
+
+func (s *stage) allBut(spared ...*machine) []*machine {
+	return s.machinesWhere(func(m *machine) bool { return !slices.Contains(spared, m) })
+}
+
+func TestNoWriteIsSavedWhileTheSurvivorsDiskStalls(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		last := s.followers[0]
+		s.takeWithNotice(shortNotice, s.allBut(last)...)
+		s.pass(shortNotice - 8*time.Second)
+		last.health.hung = true
+		s.writeUntilAlone(t, last)
+	})
+}
+
+// The only machine that stays crashes with its new copy, and is dropped.
+func TestADroppedSurvivorIsMissedForTheWholeWave(t *testing.T) {
+	const notice = time.Minute
+	for name, then := range map[string]func(*testing.T, *stage){
+		"the others restart": func(_ *testing.T, s *stage) {
+			for _, m := range s.running() {
+				s.restartNow(m)
+				s.pass(2 * time.Second)
+			}
+		},
+		"the deadlines move": func(_ *testing.T, s *stage) {
+			for _, m := range s.running() {
+				s.doom(m, m.deadline-s.now+5*time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(t *testing.T, s *stage) {
+				last := s.leaveOneNewCopy(t, notice)
+				s.crashUntilDropped(t, last)
+				then(t, s)
+				s.writeUntilAlone(t, last)
+			})
+		})
+	}
+}
+
+func TestADroppedSurvivorIsForgottenWhenTheNoticesAreWithdrawn(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		last := s.idleMachine()
+		s.setup.copyTime = 10 * time.Second
+		for _, m := range s.allBut(last) {
+			s.doom(m, time.Minute)
+		}
+		s.crashUntilDropped(t, last)
+		during := s.ledger(s.shard).newest().Absent
+		for _, m := range s.allBut(last) {
+			m.deadline = 0
+			s.notify(m)
+		}
+		if s.pass(2 * time.Second); !slices.Contains(during, last.id) || s.ledger(s.shard).newest().Absent != nil {
+			t.Errorf("%v were absent in the wave, and %v after it", during, s.ledger(s.shard).newest().Absent)
+		}
+		s.boot(last)
+	})
+}
+
+func TestAShardStaysParkedUntilALateCloudTakesItsMachines(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		doomed := s.allBut(s.followers[:2]...)
+		for _, m := range doomed {
+			s.doom(m, shortNotice)
+		}
+		for range 20 {
+			s.start(s.near, s.drawWrite(s.key))
+			s.pass(10 * time.Second)
+		}
+		for _, m := range doomed {
+			s.reclaim(m)
+		}
+		if s.pass(2 * time.Second); s.leader(s.shard) == nil {
+			t.Fatalf("the rescue was undone: %s", configText(s.ledger(s.shard).newest()))
+		}
 	})
 }

@@ -1,0 +1,18 @@
+# Doomed voters stopped waiting for the machine that stays
+
+**Found by** a model tester, on real processes at `92107043`, in two ways. Reading for the same mistake found a third, and the simulation showed it.
+
+| What happened | What `recover` lacked | Cause |
+|---|---|---|
+| Two of five notices came 4 s after the others (`notices_seconds_apart_lose_writes.py`, three forms) | 7 to 1,566 confirmed writes | A member with a later deadline passed for a survivor |
+| The anchor's disk stalled across the deadline (`stalled_anchor_is_written_off.py`) | 1,087 to 2,470 | An ailing member was no survivor, not even an absent one |
+| The only new copy crashed and was dropped. Then the other nodes restarted, or their deadlines moved | Acknowledged entries, on each of three seeds | Each replica kept one dropped survivor, in memory, and only while its own deadline stayed within 3 s. An overdue deadline moves all the time |
+
+**Fix.** The first two ended with [the rule for every deadline](copy-lacks-the-writes-of-its-fetch.md), which goes by whether a disk outlasts it, however its machine is now.
+For the third, the shard's configuration names every member that was dropped in the wave while silent or ailing (`replica/absentees.go`). So it is on disk, in snapshots and in a split's child. It is struck out when no member is doomed.
+
+**Cost.** While such a machine is named, three voters are doomed and no survivor takes the log, writes are refused. That now also holds if it was dropped when only one member had notice. A withdrawn wave may cost one more configuration.
+
+**What it leaves.** The list needs format 7. Until then each replica remembers what it saw, so one that restarts or joins later does not know.
+
+**Test.** `TestNoWriteRestsOnSurvivorsThatAreDoomedThemselves`, `TestNoWriteIsSavedWhileTheSurvivorsDiskStalls` and `TestADroppedSurvivorIsMissedForTheWholeWave`, each with a planted bug.
