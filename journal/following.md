@@ -30,9 +30,9 @@ A queue for each shard would avoid that, but needs a watermark across them. Nobo
 | Add centuries to every expiry | The cut-over would have to rewrite every key |
 | Keep the bit in the row | Every write of every cluster would read that row |
 | Trains for commands across tags | They would have to pass the door, see no expiry, and carry positions. Saving the destination's half first does the same without them |
-| Acknowledge the true offset | The master would count the follower for `WAIT`, and could choose it for `FAILOVER`. It says 0. By Redis's rules, a graceful shutdown then waits out `shutdown-timeout` |
+| Acknowledge the true offset | The master would count the follower for `WAIT`, and could choose it for `FAILOVER`. It says 0. It leaves when the master begins to shut down |
 | Keep the snapshot and the stream on disk across a kill | The follower would be tied to one machine. The cost is that a kill during the first copy, or deeper behind than the backlog, starts that master over |
-| Compare again all keys that changed | At this rate that is nearly all of them. Only those that never matched are compared while writes stand |
+| Compare again only the keys that changed | At this rate that is nearly all of them. [Every key is compared](bugs/cut-over-without-proof.md) while writes stand, which came after the figures below |
 | `CLIENT PAUSE` | A paused write is acknowledged when the pause ends |
 
 ## Measured

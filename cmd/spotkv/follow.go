@@ -27,9 +27,10 @@ const (
 type followFlags struct {
 	Follow             []string `sep:"none" placeholder:"redis://HOST:PORT" help:"Copy a live Redis or Valkey into an empty cluster, and keep up with it until it is cut over. Any one server will do. rediss:// is TLS, and USER@ names a user."`
 	Events             bool     `help:"Follow by keyspace events and DUMP, for a source that refuses PSYNC. This misses writes that have no event, and starts over after any break."`
+	CountedAsReplica   bool     `help:"Follow a source that has min-replicas-to-write, which counts the follower. Raise that by one while it follows."`
 	Compare            bool     `xor:"step" help:"Beside a running follower: compare every key of both sides."`
-	CutOver            bool     `xor:"step" help:"Beside a running follower: compare, stop the source's writes, wait for the last, and open the cluster."`
-	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only wait for the last and open the cluster."`
+	CutOver            bool     `xor:"step" help:"Beside a running follower: stop the source's writes, compare every key, and open the cluster."`
+	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only compare every key and open the cluster."`
 	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`
 	SourcePasswordFile string   `placeholder:"FILE" help:"The source's password, unless it is in SPOTKV_SOURCE_PASSWORD."`
 	SourceCA           string   `name:"source-ca" placeholder:"FILE" help:"The PEM certificates to trust for the source, in place of the system's."`
@@ -101,7 +102,7 @@ func (c *importCommand) runLive(ctx context.Context) error {
 	case c.CutOver:
 		err = cutOver(ctx, from, to, c.WritesStopped)
 	default:
-		err = keepUp(ctx, &follow.Follower{From: from, To: to, Events: c.Events, Afresh: c.Afresh})
+		err = keepUp(ctx, &follow.Follower{From: from, To: to, Events: c.Events, Afresh: c.Afresh, Counted: c.CountedAsReplica})
 	}
 	return err
 }
@@ -111,6 +112,9 @@ func printVerdict(v follow.Verdict) {
 	if v.Busy > 0 {
 		fmt.Printf("%d were written during every look. A cut-over compares those once writes have stopped.\n", v.Busy)
 	}
+	if v.Mended > 0 {
+		fmt.Printf("%d streams, sorted sets or very large keys were first copied anew.\n", v.Mended)
+	}
 	if v.Rough > 0 {
 		fmt.Printf("%d are too large for DUMP, and were compared only by type, length and expiry.\n", v.Rough)
 	}
@@ -118,14 +122,24 @@ func printVerdict(v follow.Verdict) {
 
 func cutOver(ctx context.Context, from follow.Source, to *follow.Target, writesStopped bool) error {
 	o, err := follow.CutOver(ctx, from, to, writesStopped)
-	if errors.Is(err, follow.ErrNoFence) {
+	switch {
+	case errors.Is(err, follow.ErrNoFence):
 		return fmt.Errorf("%w\nRun --compare, stop the writers or take away their rights, and then pass --cut-over --writes-stopped. CLIENT PAUSE will not do", err)
-	} else if err != nil {
+	case errors.Is(err, follow.ErrNotFollowing):
+		return fmt.Errorf("%w\nIf gateways still answer READONLY, as they may after a recovery, pass --abandon", err)
+	case err != nil:
 		return err
 	}
-	if o.Stopped > 0 {
+	if o.Resumed {
+		fmt.Printf("An earlier run had compared the keys of %s, which has nothing new.\n", strings.Join(o.Masters, ", "))
+	} else {
 		printVerdict(o.Verdict)
-		fmt.Printf("Writes were stopped for %.2f s. The source refuses them until it restarts.\n", o.Stopped.Seconds())
+	}
+	if o.Stopped > 0 {
+		fmt.Printf("Writes were stopped for %.2f s. These servers now refuse them: %s.\n", o.Stopped.Seconds(), strings.Join(o.Fenced, ", "))
+	}
+	if len(o.Fleeting) > 0 {
+		fmt.Printf("These could not save that by CONFIG REWRITE, and would take writes after a restart, so stop them for good: %s.\n", strings.Join(o.Fleeting, ", "))
 	}
 	fmt.Println("The cluster takes writes. Point the application at the gateways.")
 	return nil
@@ -160,6 +174,8 @@ func adviceAfter(err error, s follow.Status) string {
 	switch {
 	case errors.Is(err, command.ErrFollowEnded):
 		return "\nThat --cut-over or --abandon was cut short: run it again"
+	case errors.Is(err, follow.ErrCounted):
+		return "\nPass --counted-as-replica, and raise min-replicas-to-write by one for as long as it follows. Or pass --events, which promises less"
 	case s.Parts == 0 || errors.Is(err, command.ErrSuperseded):
 		return ""
 	case errors.Is(err, follow.ErrNoPSYNC):

@@ -37,6 +37,7 @@ const Format6 Format = 6
 //   - the absent nodes of a configuration
 //   - transactions that carry each script's source once
 //   - the command _doubt, restores of some hashes by the nodes, and the refusal of older programs' backups
+//   - the record of a cut-over, and the command _cutover
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -68,12 +69,8 @@ func (r *replayer) wasGiven(ctx context.Context, k key) (bool, error) {
 	if r.position >= r.doubtful {
 		return false, nil
 	}
-	v, err := r.to.ask(ctx, cluster.Point(k.hash()), false, command.PlanArgs())
-	if err != nil || len(v.Items) == 0 {
-		return false, cmp.Or(err, resp.ErrMalformed)
-	}
-	has := command.DecodePact(v.Items[0].Text).Positions
-	return int(r.author.Part) < len(has) && has[r.author.Part] > r.position, nil
+	pact, err := r.to.pactAt(ctx, cluster.Point(k.hash()))
+	return int(r.author.Part) < len(pact.Positions) && pact.Positions[r.author.Part] > r.position, err
 }
 
 func (r *replayer) pushElement(ctx context.Context, from []byte, index, push string, to []byte) error {
@@ -95,7 +92,11 @@ func (r *replayer) fetch(ctx context.Context, name []byte) (command.Entry, error
 	if err := r.flushKey(ctx, name); err != nil {
 		return command.Entry{}, err
 	}
-	return k.entryIn(r.to.call(ctx, cluster.Point(k.hash()), false, dumpBody([]key{k})))
+	e, err := k.entryIn(r.to.call(ctx, cluster.Point(k.hash()), false, dumpBody([]key{k})))
+	if _, refused := errors.AsType[resp.Error](err); refused {
+		return r.to.fetchInPages(ctx, k, err)
+	}
+	return e, err
 }
 
 func (r *replayer) copyKey(ctx context.Context, from []byte, to key) error {

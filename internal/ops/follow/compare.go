@@ -41,6 +41,8 @@ type Verdict struct {
 	Keys, Rough int
 	// Busy ones were written during every look.
 	Busy int
+	// Mended ones were copied anew by a cut-over.
+	Mended int
 }
 
 // suspect is how a key was last found, and how often in a row.
@@ -52,6 +54,7 @@ type suspect struct {
 // comparison is a session with both sides.
 type comparison struct {
 	Verdict
+	from     Source
 	to       *Target
 	pact     command.Pact
 	plan     plan
@@ -59,6 +62,8 @@ type comparison struct {
 	// partOf has each slot's index in families.
 	partOf   [command.RedisSlots]uint16
 	suspects map[key]suspect
+	// inexact are the keys that a cut-over will mend. If it is nil, they count as any others.
+	inexact map[key]struct{}
 	// unseen are keys that wait for their first look.
 	unseen []key
 	toldAt time.Time
@@ -78,27 +83,62 @@ func Compare(ctx context.Context, from Source, to *Target) (Verdict, error) {
 
 // newComparison makes connections that end with ctx.
 func newComparison(ctx context.Context, from Source, to *Target) (c *comparison, err error) {
-	c = &comparison{to: to, suspects: map[key]suspect{}, toldAt: time.Now()}
+	c = &comparison{from: from, to: to, suspects: map[key]suspect{}, toldAt: time.Now()}
 	if c.pact, c.plan, err = to.planned(ctx); err != nil {
 		return nil, err
-	} else if c.pact.Stage != command.Following || len(c.plan.Parts) == 0 {
+	} else if c.pact.Stage == command.Open || len(c.plan.Parts) == 0 {
 		return nil, ErrNotFollowing
 	}
 	for i, p := range c.plan.Parts {
-		f, err := from.find(ctx, &p, false)
-		if err != nil {
-			return nil, err
-		} else if err := cmp.Or(f.checkNamed(from.Addrs), f.checkAlone()); err != nil {
-			return nil, err
-		}
-		c.families, c.Masters = append(c.families, f), append(c.Masters, f.master.addr)
 		for slot, slots := 0, slotSet(p.Slots); slot < command.RedisSlots; slot++ {
 			if slots.Has(slot) {
 				c.partOf[slot] = uint16(i)
 			}
 		}
 	}
-	return c, c.catchUp(ctx)
+	return c, c.locate(ctx)
+}
+
+// frozen reports whether a cut-over has ended the follower's writes.
+func (c *comparison) frozen() bool { return c.pact.Stage == command.Ending }
+
+// planNow returns the plan, unless the follow is no longer the same.
+func (c *comparison) planNow(ctx context.Context) (plan, error) {
+	pact, now, err := c.to.planned(ctx)
+	if err != nil {
+		return now, err
+	} else if pact.Job != c.pact.Job || pact.Stage != c.pact.Stage || now.Events != c.plan.Events ||
+		!slices.EqualFunc(now.Parts, c.plan.Parts, func(a, b Part) bool { return a.Slots == b.Slots }) {
+		return now, errors.New("the follow has ended, or begun afresh")
+	}
+	c.pact = pact
+	return now, nil
+}
+
+// locate finds the masters, which must be alone, at rest and the same as before, and catches up with them.
+func (c *comparison) locate(ctx context.Context) error {
+	now, err := c.planNow(ctx)
+	if err != nil {
+		return err
+	}
+	for i, p := range now.Parts {
+		f, err := c.from.find(ctx, &p, false)
+		if err != nil {
+			return err
+		} else if err := cmp.Or(f.checkNamed(c.from.Addrs), f.checkAlone(), f.master.checkNoMigration()); err != nil {
+			return err
+		}
+		switch {
+		case i == len(c.families):
+			c.families, c.Masters = append(c.families, f), append(c.Masters, f.master.addr)
+		case f.master.process != c.families[i].master.process:
+			return fmt.Errorf("%s has restarted or become a master meanwhile", f.master.addr)
+		default:
+			c.families[i].close()
+			c.families[i] = f
+		}
+	}
+	return c.catchUp(ctx)
 }
 
 // catchUp waits until the cluster has all that the source has now.
@@ -110,12 +150,11 @@ func (c *comparison) catchUp(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	patience := min(stalledAfter, max(c.to.Patience, longestWait))
 	for i, moved, offset := 0, time.Now(), int64(0); err == nil; err = pause(ctx, roundPause/2) {
-		pact, now, err := c.to.planned(ctx)
-		if err != nil {
+		now, err := c.planNow(ctx)
+		if err != nil || c.frozen() {
 			return err
-		} else if pact.Job != c.pact.Job || pact.Stage != command.Following || now.Events != c.plan.Events || len(now.Parts) != len(c.families) {
-			return errors.New("the follow has ended, or begun afresh")
 		}
 		for ; i < len(now.Parts); i++ {
 			if p, m := &now.Parts[i], c.families[i].master; !p.Copied {
@@ -126,12 +165,11 @@ func (c *comparison) catchUp(ctx context.Context) (err error) {
 		}
 		switch {
 		case i == len(now.Parts):
-			c.pact = pact
 			return nil
 		case now.Parts[i].Offset != offset:
 			moved, offset = time.Now(), now.Parts[i].Offset
-		case time.Since(moved) > stalledAfter:
-			return fmt.Errorf("the cluster has got nothing from %s for %v: is the follower running?", c.families[i].master.addr, stalledAfter)
+		case time.Since(moved) > patience:
+			return fmt.Errorf("the cluster has got nothing from %s for %v: is the follower running?", c.families[i].master.addr, patience)
 		}
 	}
 	return err
@@ -141,7 +179,7 @@ func (c *comparison) catchUp(ctx context.Context) (err error) {
 func (c *comparison) atSource(keys []key, do func(*conn, []key) error) error {
 	shares := make([][]key, len(c.families))
 	for _, k := range keys {
-		part := c.partOf[command.RedisSlot([]byte(k.name))]
+		part := c.partOf[k.slot()]
 		shares[part] = append(shares[part], k)
 	}
 	for i, share := range shares {
@@ -172,7 +210,10 @@ func (c *comparison) look(ctx context.Context, keys []key) error {
 	}
 	for k, d := range theirs {
 		switch s := c.suspects[k]; {
-		case d.matches(ours[k]):
+		case c.inexact != nil && d.mends(ours[k]):
+			c.inexact[k] = struct{}{}
+			delete(c.suspects, k)
+		case d.matches(ours[k]) || (d == digest{} && c.isDue(k, ours[k])):
 			if delete(c.suspects, k); ours[k].rough {
 				c.Rough++
 			}
@@ -183,6 +224,11 @@ func (c *comparison) look(ctx context.Context, keys []key) error {
 		}
 	}
 	return nil
+}
+
+// isDue reports whether a key's lifetime has ended by its master's clock.
+func (c *comparison) isDue(k key, d digest) bool {
+	return d.expiry > 0 && int64(d.expiry) < c.families[c.partOf[k.slot()]].master.micros/1000
 }
 
 // lookAgain looks at the suspects up to so many times.
@@ -240,6 +286,7 @@ func (c *comparison) queue(ctx context.Context, keys []key, atLeast int) error {
 
 // all compares the source's keys, and those that only the cluster has.
 func (c *comparison) all(ctx context.Context) error {
+	c.Verdict = Verdict{Masters: c.Masters}
 	for _, f := range c.families {
 		if err := f.master.scan(func(keys []key) error {
 			c.Keys += len(keys)

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -65,6 +66,10 @@ type conn struct {
 	// patient lifts answerTimeout.
 	patient bool
 	close   func()
+	// bytesRead have come, the last of them at heardAt. With streamStart they make the offset, once a master's stream has begun.
+	bytesRead   atomic.Int64
+	heardAt     atomic.Pointer[time.Time]
+	streamStart atomic.Pointer[int64]
 }
 
 // dial logs in. The connection ends with ctx.
@@ -111,6 +116,10 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	_ = c.socket.SetReadDeadline(deadline) // a closed socket fails the read too
 	n, err := c.socket.Read(b)
+	if n > 0 {
+		c.bytesRead.Add(int64(n))
+		c.heardAt.Store(new(time.Now()))
+	}
 	return n, c.broken(err)
 }
 

@@ -6,135 +6,239 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-const (
-	// longestStop is how long the source refuses writes before a cut-over is given up. Opening the shards comes on top.
-	longestStop = 4 * time.Second
-	// The fence has a server wait for more replicas than it has. Unlike CLIENT PAUSE, that refuses writes, and does not put them off.
-	fenceSetting, fenceValue = "min-replicas-to-write", "999"
-	// lagSetting turns the fence off if it is zero.
-	lagSetting = "min-replicas-max-lag"
-)
-
-// ErrNoFence means that the source's writes could not be stopped.
-var ErrNoFence = errors.New("the source's writes cannot be stopped from here")
+// longestWait is how long a cut-over waits for the fence, the follower or a shard while the source refuses writes. Tests lengthen it.
+var longestWait = 4 * time.Second
 
 var errCopiedAnew = errors.New("the follower began a new copy at the last moment: abandon this follow, and start over")
 
 // Outcome is what a cut-over has done.
 type Outcome struct {
 	Verdict
-	// Stopped is how long neither side took writes. It is zero if they were stopped before.
+	// Resumed means that an earlier run had compared the keys.
+	Resumed bool
+	// Stopped is how long this run kept both sides from taking writes.
 	Stopped time.Duration
+	// Fenced servers refuse writes. The Fleeting ones among them do so only until they restart.
+	Fenced, Fleeting []string
 }
 
-// CutOver compares both sides, stops the source's writes, waits for the last, and opens the cluster. If it fails
-// before it has begun to open it, the source takes writes again. Otherwise a second call finishes the work, if the fence still stands.
-//
-// If the caller has stopped the writes, it compares nothing, and only makes sure that none comes for a moment.
-func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (o Outcome, err error) {
-	if pact, p, err := to.planned(ctx); err != nil {
-		return o, err
-	} else if pact.Stage == command.Ending {
-		if !writesStopped {
-			if err := from.checkFenced(ctx, p.Parts); err != nil {
-				return o, fmt.Errorf("an earlier cut-over was cut short, and the cluster lacks any write that the source has taken since: %w\n"+
-					"If you know that it took none, pass --writes-stopped. Otherwise --abandon, empty the cluster, and start over", err)
-			}
-		}
-		return o, to.takeOver(ctx, pact)
+// cutter is one run of a cut-over.
+type cutter struct {
+	fence
+	// stoppedAt is when it began to raise the fence. Deciding means that it has sent its decision.
+	stoppedAt time.Time
+	deciding  bool
+}
+
+// CutOver stops the source's writes unless the caller has, compares every key, and opens the cluster. If it fails before it has
+// decided that, the source takes writes again, even if an earlier run had stopped them. Otherwise a second call finishes the work.
+func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (Outcome, error) {
+	pact, _, err := to.planned(ctx)
+	if err != nil || pact.Stage == command.Open {
+		return Outcome{}, cmp.Or(err, ErrNotFollowing)
 	}
+	k := &cutter{fence: fence{from: from, turn: &turn{to: to, job: pact.Job}}}
+	defer k.close()
+	if err := k.turn.read(ctx); err != nil {
+		return Outcome{}, err
+	}
+	o, err := k.run(ctx, writesStopped)
+	if err != nil && (pact.Stage == command.Following || errors.Is(err, errCopiedAnew)) {
+		err = k.giveUp(context.WithoutCancel(ctx), err)
+	}
+	return o, err
+}
+
+func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err error) {
 	session, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	c, err := newComparison(session, from, to)
-	if err == nil && writesStopped {
-		if err = c.checkQuiet(session); err == nil {
-			return Outcome{Verdict: c.Verdict}, to.takeOver(ctx, c.pact)
-		}
+	if err := k.checkPlan(ctx); err != nil {
+		return o, err
 	}
+	c, err := newComparison(session, k.from, k.turn.to)
 	if err != nil {
 		return o, err
 	}
-	f := &fence{from: from}
-	if err := f.survey(session, c); err != nil { // before the long part
+	switch o.Resumed = c.frozen(); {
+	case o.Resumed:
+		err = k.resume(session, c, writesStopped)
+	case writesStopped && len(k.turn.Fenced) == 0: // or another run's lifting could yet land
+		err = k.verifyStopped(session, c)
+	default:
+		err = k.stopAndVerify(session, c, hangUp)
+	}
+	if err = cmp.Or(context.Cause(session), err); err == nil && !o.Resumed {
+		k.deciding = true
+		err = k.turn.write(ctx, k.turn.Fenced, c.tallies())
+	}
+	if err != nil {
 		return o, err
-	} else if err := c.all(session); err != nil {
-		return o, err
-	} else if err := f.survey(session, c); err != nil {
+	} else if err := k.checkPlan(ctx); err != nil {
 		return o, err
 	}
-	to.tellf("Stopping the source's writes, with CONFIG SET %s %s. It was %s.", fenceSetting, fenceValue, f.posts[len(f.posts)-1].was)
-	began, limit := time.Now(), time.AfterFunc(longestStop, func() { hangUp(fmt.Errorf("the cluster did not catch up within %v", longestStop)) })
-	defer limit.Stop()
-	if err := f.lastLook(session, c); err != nil {
-		return o, errors.Join(cmp.Or(context.Cause(session), err), f.lift(context.WithoutCancel(ctx), to))
+	o.Verdict, o.Fenced, o.Fleeting = c.Verdict, k.turn.Fenced, k.persist(ctx)
+	if err = k.turn.to.open(ctx, c.pact); !k.stoppedAt.IsZero() {
+		o.Stopped = time.Since(k.stoppedAt)
 	}
-	if err = to.takeOver(ctx, c.pact); errors.Is(err, errCopiedAnew) {
-		return o, errors.Join(err, f.lift(context.WithoutCancel(ctx), to))
-	}
-	return Outcome{c.Verdict, time.Since(began)}, err
+	return o, err
 }
 
-// checkFenced returns an error unless every master refuses writes.
-func (s *Source) checkFenced(ctx context.Context, parts []Part) error {
-	for _, p := range parts {
-		servers, err := s.find(ctx, &p, false)
-		if err != nil {
+// inTurn takes some steps until one fails.
+func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
 			return err
 		}
-		is, err := servers.master.setting(fenceSetting)
-		if servers.close(); err != nil || is != fenceValue {
-			return cmp.Or(err, fmt.Errorf("%s takes writes again", servers.master.addr))
-		}
 	}
 	return nil
 }
 
-// checkQuiet catches up, and fails if a master takes a write meanwhile.
-func (c *comparison) checkQuiet(ctx context.Context) error {
-	var before []int64
-	for _, f := range c.families {
-		before = append(before, f.master.changes)
-	}
-	if err := cmp.Or(pause(ctx, watchPause), c.catchUp(ctx)); err != nil {
-		return err
-	}
-	for i, f := range c.families {
-		if f.master.changes != before[i] {
-			return fmt.Errorf("%s still takes writes", f.master.addr)
+// stopAndVerify returns nil if the source is fenced, and equal to the cluster.
+func (k *cutter) stopAndVerify(ctx context.Context, c *comparison, hangUp func(error)) error {
+	if len(k.turn.Fenced) == 0 { // what can fail while writes go on had better do so
+		if _, err := k.survey(ctx, c.families); err != nil {
+			return err
+		} else if err := inTurn(ctx, c.rehearse, c.locate, k.turn.read); err != nil {
+			return err
 		}
 	}
+	if err := k.enlist(ctx, c.families); err != nil {
+		return err
+	}
+	mender, err := c.newMender(ctx, k.turn.number)
+	if err != nil {
+		return err
+	}
+	c.to.tellf("Stopping the writes of %s, by adding %d to %s. Every key is then compared.", strings.Join(k.turn.Fenced, ", "), fenceHeight, fenceSetting)
+	c.to = &Target{Cluster: c.to.Cluster, Parallel: c.to.Parallel, Patience: longestWait, Tell: c.to.Tell}
+	k.stoppedAt, mender.to = time.Now(), c.to
+	limit := time.AfterFunc(longestWait, func() { hangUp(fmt.Errorf("the cluster did not catch up within %v", longestWait)) })
+	if err = k.raise(); err == nil {
+		err = c.catchUp(ctx)
+	}
+	if limit.Stop(); err != nil {
+		return err
+	} else if err := c.settle(ctx, mender); err != nil {
+		return err
+	} else if err := c.locate(ctx); err != nil {
+		return err
+	}
+	return k.check(ctx, c.families)
+}
+
+// verifyStopped returns nil if the source takes no writes, and is equal to the cluster.
+func (k *cutter) verifyStopped(ctx context.Context, c *comparison) error {
+	if err := k.turn.write(ctx, nil, nil); err != nil {
+		return err
+	} else if err := c.quietly(ctx, func() error { return pause(ctx, watchPause) }); err != nil {
+		return err
+	}
+	mender, err := c.newMender(ctx, k.turn.number)
+	if err != nil {
+		return err
+	}
+	return c.quietly(ctx, func() error { return c.settle(ctx, mender) })
+}
+
+// quietly does something, and fails if a master takes a write meanwhile. A save hides that, so it then does it again.
+func (c *comparison) quietly(ctx context.Context, do func() error) error {
+	for range 3 {
+		before := c.tallies()
+		if err := do(); err != nil {
+			return err
+		} else if err := c.locate(ctx); err != nil || slices.Equal(before, c.tallies()) {
+			return err
+		}
+		for i, now := range c.tallies() {
+			if now != before[i] && now.Saved == before[i].Saved {
+				return fmt.Errorf("%s still takes writes", c.Masters[i])
+			}
+		}
+	}
+	return errors.New("the source saves too often to show that it takes no writes")
+}
+
+func (c *comparison) tallies() (all []tally) {
+	for _, f := range c.families {
+		all = append(all, tally{f.master.process, f.master.history, f.master.changes, f.master.saved})
+	}
+	return all
+}
+
+// resume returns nil if the source has nothing new since an earlier run decided. Some shards may have taken writes since.
+func (k *cutter) resume(ctx context.Context, c *comparison, writesStopped bool) (err error) {
+	if !writesStopped {
+		err = k.check(ctx, c.families)
+	}
+	if err == nil && !slices.Equal(k.turn.Decided, c.tallies()) {
+		err = c.quietly(ctx, func() error { return cmp.Or(c.all(ctx), c.differences(1)) })
+	}
+	if err != nil {
+		return fmt.Errorf("an earlier cut-over was cut short, and the cluster lacks any write that the source has taken since: %w\n"+
+			"To compare without a fence, stop the writers and pass --writes-stopped. To open the cluster as it is, or to start over, pass --abandon", err)
+	}
 	return nil
+}
+
+// checkPlan returns errCopiedAnew if the follow has ended with other keys than were compared. That is final, since the plan can no longer change.
+func (k *cutter) checkPlan(ctx context.Context) error {
+	pact, p, err := k.turn.to.planned(ctx)
+	for i, part := range p.Parts {
+		if pact.Stage == command.Ending && (!part.Copied || (i < len(k.turn.Decided) && k.turn.Decided[i].History != part.History)) {
+			return errCopiedAnew
+		}
+	}
+	return err
+}
+
+// giveUp has the source take writes again, unless the cluster may open. It adds to the cause how things stand.
+func (k *cutter) giveUp(ctx context.Context, cause error) error {
+	t := k.turn
+	confirm := func() error { return t.write(ctx, t.Fenced, nil) }
+	switch {
+	case len(t.Fenced) == 0 || errors.Is(cause, errOvertaken):
+		return cause
+	case errors.Is(cause, errCopiedAnew):
+		confirm = func() error { return nil }
+	case len(t.Decided) > 0 && !k.deciding:
+		return cause
+	case k.deciding:
+		if err := confirm(); err != nil {
+			return errors.Join(cause, fmt.Errorf("the source still refuses writes: %w", err))
+		}
+	}
+	if err := k.lift(ctx, confirm); errors.Is(err, errOvertaken) {
+		return err
+	} else if err != nil {
+		return errors.Join(cause, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	if err := t.write(ctx, nil, nil); errors.Is(err, errOvertaken) { // after another failure, the next run only skips its rehearsal
+		return err
+	}
+	t.to.Tell("The source's setting is as it was before any cut-over.")
+	return cause
 }
 
 // Abandon opens the cluster with whatever keys it has, and leaves the source alone.
 func Abandon(ctx context.Context, to *Target) error {
-	pact, _, err := to.planned(ctx)
-	if err != nil {
-		return err
-	} else if pact.Stage == command.Open {
-		return ErrNotFollowing
+	pacts, err := to.pacts(ctx)
+	if err != nil || !slices.ContainsFunc(pacts, func(p command.Pact) bool { return p.Stage != command.Open }) {
+		return cmp.Or(err, ErrNotFollowing)
 	}
-	return to.open(ctx, pact)
-}
-
-// takeOver decides a cut-over in the home, and opens the cluster. The plan cannot change after that, so no new copy can begin.
-func (t *Target) takeOver(ctx context.Context, last command.Pact) error {
-	ending := command.Pact{Job: last.Job, Stage: command.Ending}
-	if _, err := t.ask(ctx, home, true, ending.Enter()); err != nil {
-		return unfinished(err)
+	last := slices.MaxFunc(pacts, func(a, b command.Pact) int { return cmp.Compare(a.Job, b.Job) })
+	if t := (&turn{to: to, job: last.Job}); t.read(ctx) == nil && len(t.Fenced) > 0 { // an older format has no record
+		to.tellf("A cut-over has stopped the writes of %s. To use that source again, lower %s there by %d.", strings.Join(t.Fenced, ", "), fenceSetting, fenceHeight)
 	}
-	if _, p, err := t.planned(ctx); err != nil {
-		return unfinished(err)
-	} else if slices.ContainsFunc(p.Parts, func(p Part) bool { return !p.Copied }) {
-		return errCopiedAnew
-	}
-	return t.open(ctx, last)
+	return to.open(ctx, last)
 }
 
 func unfinished(err error) error {
@@ -160,92 +264,4 @@ func (t *Target) open(ctx context.Context, last command.Pact) error {
 			return unfinished(err)
 		}
 	}
-}
-
-// fence stops the writes of a source's masters, and of the replicas that could replace them.
-type fence struct {
-	from Source
-	// posts has the masters last, so that writes stop for the shortest time.
-	posts []post
-	// tried counts the posts that may have been changed.
-	tried int
-}
-
-// post is one server of a fence, with the setting that it had.
-type post struct {
-	*server
-	was string
-}
-
-// survey finds the servers, and changes none.
-func (f *fence) survey(ctx context.Context, c *comparison) error {
-	_, now, err := c.to.planned(ctx)
-	if err != nil {
-		return err
-	}
-	f.posts = nil
-	for i, p := range now.Parts {
-		servers, err := f.from.find(ctx, &p, false)
-		if err != nil {
-			return err
-		} else if i >= len(c.families) || servers.master.process != c.families[i].master.process {
-			return fmt.Errorf("%s has become a master meanwhile", servers.master.addr)
-		} else if err := servers.checkAlone(); err != nil {
-			return err
-		}
-		for _, s := range servers.servers {
-			if s.history != servers.master.history || slices.ContainsFunc(f.posts, func(p post) bool { return p.process == s.process }) {
-				continue
-			}
-			was, err := s.setting(fenceSetting)
-			if lag, _ := s.setting(lagSetting); err == nil && lag == "0" {
-				err = fmt.Errorf("%s has %s 0", s.addr, lagSetting)
-			}
-			if err != nil {
-				return fmt.Errorf("%w: %w", ErrNoFence, err)
-			}
-			if s.master {
-				f.posts = append(f.posts, post{s, was})
-			} else {
-				f.posts = slices.Insert(f.posts, 0, post{s, was})
-			}
-		}
-	}
-	return nil
-}
-
-// lastLook raises the fence, and returns nil once the two sides are equal.
-func (f *fence) lastLook(ctx context.Context, c *comparison) error {
-	for _, p := range f.posts {
-		f.tried++
-		if _, err := p.do("CONFIG", "SET", fenceSetting, fenceValue); err != nil {
-			return fmt.Errorf("%w: %w", ErrNoFence, err)
-		}
-	}
-	if err := c.catchUp(ctx); err != nil {
-		return err
-	} else if err := c.lookAgain(ctx, 3); err != nil { // keys still expire
-		return err
-	}
-	return c.differences(1)
-}
-
-// lift uses new connections, since an interruption ends the others.
-func (f *fence) lift(ctx context.Context, to *Target) (failures error) {
-	for _, p := range slices.Backward(f.posts[:f.tried]) {
-		c, err := f.from.dial(ctx, p.addr)
-		if err == nil {
-			_, err = c.do("CONFIG", "SET", fenceSetting, p.was)
-			c.close()
-		}
-		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s may still refuse writes, until it gets CONFIG SET %s %s: %w", p.addr, fenceSetting, p.was, err))
-		} else if p.was == fenceValue {
-			failures = errors.Join(failures, fmt.Errorf("%s still refuses writes, since an earlier cut-over left its %s at %s", p.addr, fenceSetting, fenceValue))
-		}
-	}
-	if failures == nil {
-		to.Tell("The source's setting is as it was, and the cluster still follows it.")
-	}
-	return failures
 }

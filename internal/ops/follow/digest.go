@@ -28,6 +28,8 @@ type digest struct {
 	// length is what the kind's command in lengths gives.
 	length int64
 	sum    uint64
+	// untold sums up what a master does not always tell its replicas of a stream: times, counts and idle consumers.
+	untold uint64
 	// fieldExpiry is the mean of the fields that have one.
 	expiry, fieldExpiry float64
 	// rough means that the key was too large for DUMP, so that sum and fieldExpiry are not known.
@@ -60,10 +62,10 @@ func digestOf(e *command.Entry) (d digest) {
 				d.fieldExpiry += (float64(command.ValueTime(m[2])) - d.fieldExpiry) / timed
 			}
 		case command.StreamEntry:
-			// A master does not tell its replicas of every time, count of deliveries or reads, and idle consumer.
 			it, _ := rdb.StreamItemOf(rdb.Member{Name: m[0], Value: m[1]})
 			if it.Kind != rdb.StreamEntry {
 				d.length--
+				d.untold += xxhash.Sum64(codec.AppendUints(codec.AppendBytes(text, group), it.ID.Millis, it.ID.Seq, uint64(it.Count), uint64(it.Time), uint64(it.Active)))
 			}
 			if it.Kind == rdb.StreamConsumer {
 				consumer = it.Text
@@ -83,6 +85,15 @@ func (d digest) matches(other digest) bool {
 	near := func(a, b float64) bool { return max(a-b, b-a) <= expirySlack }
 	return d.kind == other.kind && d.length == other.length && near(d.expiry, other.expiry) &&
 		(d.rough || other.rough || (d.sum == other.sum && near(d.fieldExpiry, other.fieldExpiry)))
+}
+
+// mends reports whether the cluster's key has the source's outline, but may differ in a way that following cannot help, or comparing cannot show.
+func (d digest) mends(ours digest) bool {
+	outline := ours
+	if outline.rough = true; !d.matches(outline) {
+		return false
+	}
+	return ours.rough || ((d.kind == command.StreamEntry || d.kind == command.SortedSetEntry) && (d.sum != ours.sum || d.untold != ours.untold))
 }
 
 // digests returns those of some keys in the cluster.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,8 +32,10 @@ type listener struct {
 
 // follow is a method.
 func (l *listener) follow(ctx context.Context, master *server) error {
-	// A managed server may refuse CONFIG. A comparison then shows whether events come.
-	if kinds, err := master.setting("notify-keyspace-events"); err == nil && (!strings.Contains(kinds, "E") || !strings.Contains(kinds, "A")) {
+	// A managed server may refuse CONFIG. Its first write then shows whether events come.
+	kinds, err := master.setting("notify-keyspace-events")
+	unsure := err != nil
+	if !unsure && (!strings.Contains(kinds, "E") || !strings.Contains(kinds, "A")) {
 		return fmt.Errorf("%s must have E and A in notify-keyspace-events, as must its replicas", master.addr)
 	}
 	if err := l.forget(ctx, master.history); err != nil {
@@ -48,20 +51,24 @@ func (l *listener) follow(ctx context.Context, master *server) error {
 		}
 		events := &subscription{conn: c, changed: map[key]struct{}{}, pongs: make(chan struct{}, 1)}
 		group.Go(events.listen)
-		return l.copy(ctx, master.conn, events)
+		return l.copy(ctx, master.conn, events, unsure)
 	})
 	return group.Wait()
 }
 
-func (l *listener) copy(ctx context.Context, master *conn, events *subscription) error {
+func (l *listener) copy(ctx context.Context, master *conn, events *subscription, unsure bool) error {
 	l.sink = l.newSink(l.sink.position)
+	slots, admit := slotSet(l.part().Slots), l.admit()
 	load := func(keys []key) error {
-		return master.dump(keys, func(_ key, e *command.Entry) error { return l.sink.load(ctx, e) })
+		return master.dump(slices.DeleteFunc(keys, func(k key) bool { return !slots.Has(k.slot()) }), func(_ key, e *command.Entry) error { return l.sink.load(ctx, e) })
 	}
-	err := l.sink.wipe(ctx, command.Databases, slotSet(l.part().Slots))
+	first, err := master.standing()
+	if err == nil {
+		err = l.sink.wipe(ctx, command.Databases, slots)
+	}
 	if err == nil {
 		err = master.scan(func(keys []key) error {
-			l.loaded.Add(int64(len(keys)))
+			keys = slices.DeleteFunc(keys, func(k key) bool { return !admit(k) })
 			return load(append(keys, events.take(maxChangedBytes/8)...))
 		})
 	}
@@ -71,6 +78,8 @@ func (l *listener) copy(ctx context.Context, master *conn, events *subscription)
 			return err
 		} else if err := events.catchUp(ctx); err != nil {
 			return err
+		} else if unsure && before.changes > first.changes && !events.heard.Load() {
+			return fmt.Errorf("%s takes writes, and sends no events: it must have E and A in notify-keyspace-events", master.addr)
 		} else if err := load(events.take(0)); err != nil {
 			return err
 		} else if err := l.sink.flush(ctx); err != nil {
@@ -85,6 +94,7 @@ func (l *listener) copy(ctx context.Context, master *conn, events *subscription)
 type subscription struct {
 	*conn
 	pongs chan struct{}
+	heard atomic.Bool
 
 	mu      sync.Mutex
 	changed map[key]struct{}
@@ -103,6 +113,7 @@ func (s *subscription) listen() error {
 			}
 			continue
 		}
+		s.heard.Store(true)
 		name, _, _ := strings.Cut(strings.TrimPrefix(string(v.Items[2].Text), eventPrefix), "_")
 		db, err := command.ParseDB([]byte(name))
 		if err != nil {

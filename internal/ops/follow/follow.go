@@ -25,7 +25,7 @@ import (
 const (
 	// roundPause lets changes gather between two rounds, and lies between two saves of the plan.
 	roundPause = 25 * time.Millisecond
-	// nonceBits are the low bits of a runner's number, which tell apart two that start at once.
+	// nonceBits are the low bits of a runner's or a turn's number, which tell apart two that start at once.
 	nonceBits = 32
 )
 
@@ -76,6 +76,8 @@ type Follower struct {
 	Events bool
 	// Afresh copies everything again, though an earlier run could be resumed.
 	Afresh bool
+	// Counted is the operator's word that the source may count the follower among its replicas.
+	Counted bool
 
 	runner uint64
 	// loaded counts the keys of the copies.
@@ -90,9 +92,37 @@ type Follower struct {
 // Run follows until that is cut over or abandoned, and then returns nil. After an error the cluster may still be shut.
 func (f *Follower) Run(ctx context.Context) error {
 	positions, err := f.begin(ctx)
-	if err != nil {
-		return err
+	for err == nil {
+		if err = f.keepUp(ctx, positions); errors.Is(err, command.ErrFollowEnded) || errors.Is(err, command.ErrSuperseded) {
+			if positions, err = f.afterRefusal(ctx); positions == nil {
+				break
+			}
+		}
 	}
+	return err
+}
+
+// afterRefusal finds out why a shard has refused this run. It returns nothing if the follow has really ended.
+// If a shard has only forgotten it, as after a recovery, it shuts that again, and returns as begin does.
+func (f *Follower) afterRefusal(ctx context.Context) ([]uint64, error) {
+	pacts, err := f.To.pacts(ctx)
+	if err != nil || slices.ContainsFunc(pacts, func(p command.Pact) bool {
+		return p.Job > f.plan.Job || (p.Job == f.plan.Job && p.Stage != command.Following)
+	}) {
+		return nil, err
+	} else if slices.ContainsFunc(pacts, func(p command.Pact) bool { return p.Runner > f.runner }) {
+		return nil, command.ErrSuperseded
+	}
+	f.To.Tell("A shard has lost what it was given, as after a recovery. All keys are copied again.")
+	parts := slices.Clone(f.plan.Parts)
+	for i := range parts {
+		parts[i].Copied = false
+	}
+	return f.take(ctx, command.Pact{Job: f.plan.Job, Runner: f.runner, Stage: command.Following}, parts)
+}
+
+// keepUp takes each part's last position, and returns only with an error.
+func (f *Follower) keepUp(ctx context.Context, positions []uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i, position := range positions {
 		group.Go(func() error { return (&tracker{f, i}).run(ctx, position) })
@@ -105,10 +135,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		}
 		return err
 	})
-	if err := group.Wait(); !errors.Is(err, command.ErrFollowEnded) {
-		return err
-	}
-	return nil
+	return group.Wait()
 }
 
 // begin settles the plan, and returns the last position that any shard has of each part.
@@ -122,22 +149,32 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 			return nil, err
 		}
 	}
-	if err := f.From.checkIs(ctx, p.Parts); err != nil {
+	if err := f.From.checkIs(ctx, p.Parts, f.checkHarmless); err != nil {
 		return nil, err
 	}
-	pact, positions, err := f.To.shut(ctx, pact, len(p.Parts))
+	return f.take(ctx, pact, p.Parts)
+}
+
+// take makes this run the only writer.
+func (f *Follower) take(ctx context.Context, last command.Pact, parts []Part) ([]uint64, error) {
+	pact, positions, err := f.To.shut(ctx, last, parts)
 	if err != nil {
 		return nil, err
 	}
 	f.mu.Lock()
-	f.runner, f.plan, f.lags = pact.Runner, plan{pact.Job, f.Events, p.Parts}, make([]lag, len(p.Parts))
+	f.runner, f.plan, f.lags = pact.Runner, plan{pact.Job, f.Events, parts}, make([]lag, len(parts))
 	f.mu.Unlock()
 	return positions, f.save(ctx)
 }
 
+func numberAfter(last uint64) uint64 {
+	return (last>>nonceBits+1)<<nonceBits | rand.Uint64N(1<<nonceBits)
+}
+
 // shut makes a new runner the only writer of every shard, given the home's pact. It returns that runner's, and each part's last position.
-func (t *Target) shut(ctx context.Context, last command.Pact, parts int) (command.Pact, []uint64, error) {
-	pact := command.Pact{Job: last.Job, Runner: (last.Runner>>nonceBits+1)<<nonceBits | rand.Uint64N(1<<nonceBits), Stage: command.Following}
+// A part of which some shard knows nothing is no longer Copied.
+func (t *Target) shut(ctx context.Context, last command.Pact, parts []Part) (command.Pact, []uint64, error) {
+	pact := command.Pact{Job: last.Job, Runner: numberAfter(last.Runner), Stage: command.Following}
 	if last.Stage == command.Open {
 		pact.Job = pact.Runner
 		if keys, err := t.keyspace(ctx, 0).Count(); err != nil {
@@ -150,7 +187,7 @@ func (t *Target) shut(ctx context.Context, last command.Pact, parts int) (comman
 		return pact, nil, err
 	}
 	var mu sync.Mutex
-	positions := make([]uint64, parts)
+	positions := make([]uint64, len(parts))
 	err := t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
 		v, err := t.ask(ctx, shard, true, pact.Enter())
 		if err != nil {
@@ -159,8 +196,8 @@ func (t *Target) shut(ctx context.Context, last command.Pact, parts int) (comman
 		mu.Lock()
 		defer mu.Unlock()
 		own := command.DecodePact(v.Text).Positions
-		for i := range min(parts, len(own)) {
-			positions[i] = max(positions[i], own[i])
+		for i, position := range append(own, make([]uint64, len(parts))...)[:len(parts)] {
+			positions[i], parts[i].Copied = max(positions[i], position), parts[i].Copied && position > 0
 		}
 		return nil
 	})

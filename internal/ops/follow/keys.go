@@ -28,6 +28,8 @@ type key struct {
 
 func (k key) hash() uint64 { return cluster.Hash([]byte(k.name)) }
 
+func (k key) slot() int { return command.RedisSlot([]byte(k.name)) }
+
 func (k key) String() string { return fmt.Sprintf("%.128q in database %d", k.name, k.db) }
 
 // gather reads a key's members into one entry.
@@ -51,13 +53,15 @@ func gather(k rdb.Key, members func(func(rdb.Member) error) error) (e command.En
 	return e, err
 }
 
-// loadSnapshot saves all keys of an RDB file, expired or not.
-func (s *sink) loadSnapshot(ctx context.Context, file io.Reader, size int64, loaded func()) error {
+// loadSnapshot saves the keys of an RDB file that are admitted, expired or not.
+func (s *sink) loadSnapshot(ctx context.Context, file io.Reader, size int64, admit func(key) bool) error {
 	r, err := rdb.NewReader(file, size, command.MaxCollectionBytes)
 	for err == nil {
 		var k rdb.Key
 		if k, err = r.Next(); err != nil {
 			break
+		} else if k.Type != rdb.Foreign && !admit(key{command.DB(k.DB), string(k.Name)}) {
+			continue
 		}
 		e, err := gather(k, r.Members)
 		if err != nil {
@@ -65,7 +69,6 @@ func (s *sink) loadSnapshot(ctx context.Context, file io.Reader, size int64, loa
 		} else if err := s.load(ctx, &e); err != nil {
 			return err
 		}
-		loaded()
 	}
 	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read the source's snapshot: %w", err)
@@ -86,8 +89,8 @@ func (k key) entry(dump, expiry resp.Value) (command.Entry, error) {
 }
 
 // read returns a command on the key for its shard.
-func (k key) read(name string) command.Args {
-	return command.Timeless(k.db.In(command.Words(name, k.name)))
+func (k key) read(name string, rest ...string) command.Args {
+	return command.Timeless(k.db.In(command.Words(append([]string{name, k.name}, rest...)...)))
 }
 
 // dumpBody asks a shard for some keys.

@@ -51,7 +51,7 @@ func wantError(t *testing.T, err error, text string) {
 func (b *bench) start() *replayer {
 	pact, _, err := b.planned(b.t.Context())
 	must(b.t, err)
-	pact, positions, err := b.shut(b.t.Context(), pact, 1)
+	pact, positions, err := b.shut(b.t.Context(), pact, []Part{{}})
 	must(b.t, err)
 	return &replayer{sink: newSink(b.Target, command.Author{Runner: pact.Runner}, 0), slots: slotSet(allSlots), doubtful: positions[0]}
 }
@@ -188,7 +188,7 @@ func TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd(t *testing.T) {
 	}
 	must(t, Abandon(t.Context(), b.Target))
 	wantError(t, b.play(second, "incr n"), "cut over or abandoned")
-	_, _, err = b.shut(t.Context(), pact, 1)
+	_, _, err = b.shut(t.Context(), pact, []Part{{}})
 	wantError(t, err, "cut over or abandoned")
 	for i := range 40 {
 		b.want(fmt.Sprint("incr k", i), ":1")
@@ -196,7 +196,7 @@ func TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd(t *testing.T) {
 	b.want("incr n", ":2")
 	wantError(t, Abandon(t.Context(), b.Target), "follows nothing")
 	pact.Stage = command.Open
-	_, _, err = b.shut(t.Context(), pact, 1)
+	_, _, err = b.shut(t.Context(), pact, []Part{{}})
 	wantError(t, err, "needs an empty one")
 }
 
@@ -205,7 +205,8 @@ func TestACutOverNeverOpensAHalfMadeCopy(t *testing.T) {
 	runner := b.start().author.Runner
 	f := &Follower{To: b.Target, runner: runner, plan: plan{Job: runner, Parts: []Part{{Copied: true}}}, lags: []lag{nil}}
 	must(t, (&tracker{f, 0}).forget(t.Context(), "new"))
-	wantError(t, b.takeOver(t.Context(), command.Pact{Job: runner}), "new copy")
+	must(t, (&turn{to: b.Target, job: runner}).write(t.Context(), nil, []tally{{History: "new"}}))
+	wantError(t, b.cutOver(Source{}, true), "new copy")
 	wantError(t, f.save(t.Context()), "cut over or abandoned")
 	b.want("incr n", "-READONLY")
 	must(t, Abandon(t.Context(), b.Target))
@@ -217,10 +218,12 @@ func TestOnlyAnOperatorShutsOrOpens(t *testing.T) {
 	job := b.start().author.Runner
 	for _, stage := range []command.Stage{command.Following, command.Ending, command.Open} {
 		pact := command.Pact{Job: job, Runner: job + 1, Stage: stage}
-		done := make(chan router.Result, 1)
-		b.Submit(router.Call{To: home, Write: true, Body: command.Body(pact.Enter()), Done: func(r router.Result) { done <- r }})
-		_, err := command.Reply((<-done).Body)
-		wantError(t, err, "only an operator")
+		for _, args := range []command.Args{pact.Enter(), command.SwapCutOver(nil, []byte("notes"), nil)} {
+			done := make(chan router.Result, 1)
+			b.Submit(router.Call{To: home, Write: true, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
+			_, err := command.Reply((<-done).Body)
+			wantError(t, err, "only an operator")
+		}
 	}
 }
 
@@ -245,15 +248,22 @@ func fakeMaster(t *testing.T, setting string) Source {
 	addr := listener.Addr().String()
 	go func() {
 		for c, err := listener.Accept(); err == nil; c, err = listener.Accept() {
-			in := bufio.NewReader(c)
-			for v, _, err := readValue(in, 1); err == nil; v, _, err = readValue(in, 1) {
-				reply := resp.AppendCommand(nil, fenceSetting, setting)
-				if command.Is(v.Items[0].Text, "info") {
-					reply = resp.AppendBulk(nil, "redis_version:7\nrole:master\nmaster_replid:"+addr+"\nrun_id:"+addr)
+			go func() {
+				in := bufio.NewReader(c)
+				for v, _, err := readValue(in, 1); err == nil; v, _, err = readValue(in, 1) {
+					reply := resp.AppendCommand(nil, fenceSetting, setting)
+					switch string(v.Items[len(v.Items)-1].Text) {
+					case "keyspace":
+						reply = resp.AppendBulk(nil, "")
+					case lagSetting:
+						reply = resp.AppendCommand(nil, lagSetting, "10")
+					case "cluster":
+						reply = resp.AppendBulk(nil, "redis_version:7\nrole:master\nmaster_replid:"+addr+"\nrun_id:"+addr)
+					}
+					_, _ = c.Write(reply)
 				}
-				_, _ = c.Write(reply)
-			}
-			c.Close()
+				c.Close()
+			}()
 		}
 	}()
 	return Source{Addrs: []string{addr}}
@@ -281,12 +291,12 @@ func TestAnotherSourceThanThePlansIsRefused(t *testing.T) {
 }
 
 func TestACutOverIsFinishedOnlyBehindItsFence(t *testing.T) {
-	for setting, reply := range map[string]string{fenceValue: ":1", "0": "-READONLY"} {
+	for setting, reply := range map[string]string{"999": ":1", "0": "-READONLY"} {
 		b, from := newBench(t, 1), fakeMaster(t, setting)
 		ending := command.Pact{Job: b.copied(from), Stage: command.Ending}
 		_, err := b.ask(t.Context(), home, true, ending.Enter())
 		must(t, err)
-		if _, err = CutOver(t.Context(), from, b.Target, false); setting != fenceValue {
+		if _, err = CutOver(t.Context(), from, b.Target, false); setting != "999" {
 			wantError(t, err, "takes writes again")
 		}
 		b.want("incr n", reply)
@@ -297,7 +307,7 @@ func TestFollowingWaitsForTheUpgrade(t *testing.T) {
 	b := newBench(t, 1)
 	b.shards.Shard(0).Format = cluster.Format5
 	wantError(t, (&Follower{To: b.Target}).Run(t.Context()), "every node to be upgraded")
-	_, _, err := b.shut(t.Context(), command.Pact{}, 1)
+	_, _, err := b.shut(t.Context(), command.Pact{}, []Part{{}})
 	wantError(t, err, command.ErrOldNodes.Error())
 	b.want("incr n", ":1")
 }

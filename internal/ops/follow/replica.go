@@ -16,12 +16,8 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-const (
-	// valkeyVersion is the release whose snapshots a Valkey is asked for. An older kind cannot hold fields that expire.
-	valkeyVersion = "9.0.0"
-	// markBytes is the length of what ends a snapshot that is sent while it is made.
-	markBytes = 40
-)
+// markBytes is the length of what ends a snapshot that is sent while it is made.
+const markBytes = 40
 
 // ErrNoPSYNC means that the source takes no replica.
 var ErrNoPSYNC = errors.New("the source refuses PSYNC")
@@ -69,6 +65,7 @@ func (r *replica) follow(ctx context.Context, master *server) error {
 			r.To.tellf("%s lacks writes that the cluster has, as after a failover or a restart. Its keys are copied again.", master.addr)
 		}
 	}
+	mute, _ := master.mustMute() // a refusal has been allowed for
 	reply, err := master.psync(history, offset)
 	switch {
 	case err != nil:
@@ -86,8 +83,9 @@ func (r *replica) follow(ctx context.Context, master *server) error {
 	if err != nil {
 		return err
 	}
-	go master.keepAlive(ctx)
+	go master.keepAlive(ctx, mute)
 	master.patient = true // the watch tells whether it is alive
+	master.streamStart.Store(new(r.received + int64(master.in.Buffered()) - master.bytesRead.Load()))
 	n, err := master.in.WriteTo(r.spool)
 	r.received += n
 	return err
@@ -105,15 +103,6 @@ func (c *conn) psync(history string, offset int64) ([]string, error) {
 		err = fmt.Errorf("%w: %w", ErrNoPSYNC, err)
 	}
 	return strings.Fields(string(v.Text)), err
-}
-
-// keepAlive acknowledges nothing, so that the master never counts this process for WAIT, or chooses it for FAILOVER.
-func (c *conn) keepAlive(ctx context.Context) {
-	for c.send(resp.AppendCommand(nil, "REPLCONF", "ACK", "0")) == nil {
-		if pause(ctx, watchPause) != nil {
-			return
-		}
-	}
 }
 
 // goOn saves the name of the stream before any shard gets what only that has.
@@ -145,7 +134,7 @@ func (r *replica) copyAnew(ctx context.Context, master *conn, history string, of
 			defer file.discard()
 			err := s.wipe(ctx, command.Databases, slotSet(r.part().Slots))
 			if err == nil {
-				err = s.loadSnapshot(ctx, io.NewSectionReader(file, 0, size), size, func() { r.loaded.Add(1) })
+				err = s.loadSnapshot(ctx, io.NewSectionReader(file, 0, size), size, r.admit())
 			}
 			return Checkpoint{Offset: offset, Position: s.position}, 0, err
 		})

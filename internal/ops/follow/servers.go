@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // This file reads what a source's servers say of themselves.
@@ -27,13 +28,15 @@ var ErrSlotMoved = errors.New("the source is resharded")
 
 // standing is what a server says of itself.
 type standing struct {
-	process string
-	master  bool
+	process        string
+	master, valkey bool
+	// guarded means that it counts its replicas before a write, and stopping that it waits for them before it shuts down.
+	guarded, stopping bool
 	// history names its stream of writes, of which it has offset bytes. The first shared of those are also former's.
 	history, former string
 	offset, shared  int64
-	// micros is its time, and changes counts its clients' writes since it last saved.
-	micros, changes int64
+	// micros is its time, and changes counts its clients' writes since the second at which it last saved.
+	micros, changes, saved int64
 	// upstream is a replica's master.
 	upstream string
 	replicas []string
@@ -47,7 +50,7 @@ type standing struct {
 
 // node is a line of CLUSTER NODES.
 type node struct {
-	addr, slots string
+	id, addr, slots string
 	// failed means that the cluster has agreed that it is down.
 	failed bool
 }
@@ -65,8 +68,9 @@ func (c *conn) standing() (s standing, err error) {
 	}
 	s = standing{
 		process: f["run_id"], master: f["role"] == "master", history: f["master_replid"], former: f["master_replid2"],
+		valkey: f["valkey_version"] != "", guarded: f["min_slaves_good_slaves"] != "", stopping: f["shutdown_in_milliseconds"] != "",
 		offset: number(f["master_repl_offset"]), shared: number(f["second_repl_offset"]) - 1,
-		micros: number(f["server_time_usec"]), changes: number(f["rdb_changes_since_last_save"]),
+		micros: number(f["server_time_usec"]), changes: number(f["rdb_changes_since_last_save"]), saved: number(f["rdb_last_save_time"]),
 	}
 	if !s.master {
 		s.upstream = net.JoinHostPort(f["master_host"], f["master_port"])
@@ -99,7 +103,7 @@ func (s *standing) readNodes(self, text string) {
 		}
 		addr, _, _ := strings.Cut(words[1], "@")
 		colon, flags := strings.LastIndexByte(addr, ':'), strings.Split(words[2], ",")
-		n := node{net.JoinHostPort(addr[:max(colon, 0)], addr[colon+1:]), strings.Join(words[8:], " "), slices.Contains(flags, "fail") || slices.Contains(flags, "noaddr")}
+		n := node{words[0], net.JoinHostPort(addr[:max(colon, 0)], addr[colon+1:]), strings.Join(words[8:], " "), slices.Contains(flags, "fail") || slices.Contains(flags, "noaddr")}
 		if slices.Contains(flags, "myself") {
 			n.addr = self
 			s.own = n
@@ -173,6 +177,28 @@ func (s *Source) visit(ctx context.Context, addr string) (*server, error) {
 	return &server{c, standing}, nil
 }
 
+// checkNoMigration returns an ErrSlotMoved if whole slots are on their way, which CLUSTER NODES does not show.
+func (s *server) checkNoMigration() error {
+	if !s.clustered {
+		return nil
+	}
+	for _, words := range [][]string{{"CLUSTER", "GETSLOTMIGRATIONS"}, {"CLUSTER", "MIGRATION", "STATUS", "ALL"}} { // Valkey's and Redis's
+		jobs, err := s.do(words...)
+		if refusal, _ := errors.AsType[resp.Error](err); err != nil && codeOf(refusal) != "ERR" {
+			return err
+		}
+		for _, job := range jobs.Items {
+			for i := 1; i < len(job.Items); i += 2 {
+				name, value := string(job.Items[i-1].Text), string(job.Items[i].Text)
+				if name == "state" && !slices.Contains([]string{"success", "completed", "failed"}, value) && !strings.HasPrefix(value, "cancel") {
+					return fmt.Errorf("%w: slots are migrating to or from %s", ErrSlotMoved, s.addr)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // parts returns those of the source as it is now.
 func (s *Source) parts(ctx context.Context) (parts []Part, err error) {
 	var first *server
@@ -189,8 +215,8 @@ func (s *Source) parts(ctx context.Context) (parts []Part, err error) {
 			parts, all = append(parts, Part{Slots: n.slots, Addrs: []string{n.addr}}), append(all, n.slots)
 		}
 	}
-	if *slotSet(strings.Join(all, " ")) != *slotSet(allSlots) || len(parts) > command.MaxParts {
-		return nil, fmt.Errorf("the source must have a master for every slot, and at most %d", command.MaxParts)
+	if *slotSet(strings.Join(all, " ")) != *slotSet(allSlots) || len(parts) >= command.MaxParts { // a cut-over writes as one more
+		return nil, fmt.Errorf("the source must have a master for every slot, and fewer than %d", command.MaxParts)
 	}
 	return parts, nil
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -97,8 +98,11 @@ func (s *live) try(line string) (string, error) {
 	}
 	defer c.close()
 	c.patient = true
-	v, err := c.do(strings.Fields(line)...)
-	if err != nil {
+	var v resp.Value
+	if err = c.send(resp.AppendCommand(nil, strings.Fields(line)...)); err == nil {
+		v, _, err = readValue(c.in, 2*maxDepth)
+	}
+	if err = cmp.Or(err, v.Err()); err != nil {
 		return err.Error(), err
 	} else if v.Kind == resp.Bulk {
 		return string(v.Text), nil

@@ -138,15 +138,16 @@ func (f *family) checkAlone() error {
 	return nil
 }
 
-// checkIs returns an error if the operator has named anything but the source of some parts. A source that is down passes, under a name that it had.
-func (s *Source) checkIs(ctx context.Context, parts []Part) error {
+// checkIs returns an error if the operator has named anything but the source of some parts, or a master fails a check.
+// A source that is down passes, under a name that it had.
+func (s *Source) checkIs(ctx context.Context, parts []Part, check func(master *server) error) error {
 	strange := slices.ContainsFunc(s.Addrs, func(addr string) bool {
 		return !slices.ContainsFunc(parts, func(p Part) bool { return slices.Contains(p.Addrs, addr) })
 	})
 	for _, p := range parts {
 		f, err := s.find(ctx, &p, true)
 		if err == nil {
-			err = f.checkNamed(s.Addrs)
+			err = cmp.Or(f.checkNamed(s.Addrs), check(f.master))
 			f.close()
 		}
 		if err != nil && (strange || errors.Is(err, ErrUnclear) || !errors.Is(err, errLink)) {

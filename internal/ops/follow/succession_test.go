@@ -27,7 +27,8 @@ func TestAReplicaThatWasPutToAnotherUseIsNotFollowed(t *testing.T) {
 			}
 			other.do("set payroll 1")
 			r.awaitPlan("no heir", func(p Part) bool { return len(p.Heirs) == 0 })
-			source.do("set order 1", "save")
+			source.do("set order 1")
+			source.awaitReply("save", "OK")
 			source.kill()
 			_, p, err := b.planned(t.Context())
 			must(t, err)
@@ -56,7 +57,7 @@ func TestTheOldMasterIsNotTakenForTheOneThatWasNamed(t *testing.T) {
 			b, r, old, promoted := followedPair(t)
 			if fate == "restarted" {
 				r.kill()
-				old.do("save")
+				old.awaitReply("save", "OK")
 				old.kill()
 			}
 			if promoted.do("replicaof no one", "set order 1"); fate == "restarted" {

@@ -1,9 +1,11 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -128,6 +130,29 @@ func halving[T any](items []T, do func([]T) error) error {
 		return err
 	}
 	return halving(items[len(items)/2:], do)
+}
+
+// pacts returns every shard's. After a recovery the home's does not tell of the others.
+func (t *Target) pacts(ctx context.Context) (all []command.Pact, err error) {
+	var mu sync.Mutex
+	err = t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		pact, err := t.pactAt(ctx, shard)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			all = append(all, pact)
+		}
+		return err
+	})
+	return all, err
+}
+
+func (t *Target) pactAt(ctx context.Context, shard cluster.HashRange) (command.Pact, error) {
+	v, err := t.ask(ctx, shard, false, command.PlanArgs())
+	if err != nil || len(v.Items) == 0 {
+		return command.Pact{}, cmp.Or(err, resp.ErrMalformed)
+	}
+	return command.DecodePact(v.Items[0].Text), nil
 }
 
 // planned returns the home's pact, and the plan if it is of that job.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +19,8 @@ const (
 	// steadyAfter is how long a link must have lasted for patience to begin anew.
 	steadyAfter = 10 * time.Second
 )
+
+var errStopping = errors.New("it is shutting down")
 
 // tracker keeps one part linked to its master.
 type tracker struct {
@@ -67,9 +68,9 @@ func (t *tracker) run(ctx context.Context, position uint64) error {
 	group.Go(func() error {
 		var linked, wasUnclear bool
 		for lost := (time.Time{}); ; {
-			began := time.Now()
+			began, used := time.Now(), &conn{}
 			err := t.link(ctx, !linked, func(ctx context.Context, master *server) error {
-				linked = true
+				linked, used = true, master.conn
 				return follow(ctx, master)
 			})
 			unclear := errors.Is(err, ErrUnclear)
@@ -78,7 +79,7 @@ func (t *tracker) run(ctx context.Context, position uint64) error {
 			} else if !errors.Is(err, errLink) && !unclear {
 				return err
 			}
-			if lost.IsZero() || t.heardSince(began.Add(steadyAfter)) {
+			if heard := used.heardAt.Load(); lost.IsZero() || (heard != nil && heard.Sub(began) > steadyAfter) {
 				lost = time.Now()
 				t.To.tellf("Trying again: %v", err)
 			} else if unclear && !wasUnclear {
@@ -93,10 +94,21 @@ func (t *tracker) run(ctx context.Context, position uint64) error {
 	return group.Wait()
 }
 
-func (t *tracker) heardSince(when time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.lags[t.index], func(s sample) bool { return s.at.After(when) })
+// admit returns what counts a key of a copy, and reports whether it is in the part's slots. A resharding that was
+// given up leaves others behind, which no client sees.
+func (t *tracker) admit() func(key) bool {
+	p, told := t.part(), false
+	slots := slotSet(p.Slots)
+	return func(k key) bool {
+		if slots.Has(k.slot()) {
+			t.loaded.Add(1)
+			return true
+		} else if !told {
+			told = true
+			t.To.tellf("%s has keys of slots that are not its own, such as %v. No client sees them, so they are left out.", p.Addrs[0], k)
+		}
+		return false
+	}
 }
 
 // link finds the master, and follows it for as long as it answers and is that.
@@ -109,18 +121,24 @@ func (t *tracker) link(ctx context.Context, first bool, follow method) error {
 			return err
 		}
 		defer servers.close()
+		if servers.master.stopping {
+			return servers.master.broken(errStopping)
+		} else if err := t.checkHarmless(servers.master); err != nil {
+			return err
+		}
 		if first || servers.master.addr != last.Addrs[0] {
 			t.To.tellf("Following the master %s.", servers.master.addr)
 		}
 		t.update(func(p *Part) { p.meet(servers.master.addr, servers.master.replicas) })
-		group.Go(func() error { return t.watch(ctx, servers.master.addr) })
+		group.Go(func() error { return t.watch(ctx, servers.master) })
 		return follow(ctx, servers.master)
 	})
 	return group.Wait()
 }
 
-func (t *tracker) watch(ctx context.Context, master string) error {
-	c, err := t.From.dial(ctx, master)
+// watch asks a master on a connection of its own, and returns why its link must end.
+func (t *tracker) watch(ctx context.Context, master *server) error {
+	c, err := t.From.dial(ctx, master.addr)
 	if err != nil {
 		return err
 	}
@@ -132,13 +150,33 @@ func (t *tracker) watch(ctx context.Context, master string) error {
 			return err
 		} else if err := s.serves(slots); err != nil {
 			return err
+		} else if err := t.checkGuard(&server{c, s}); errors.Is(err, ErrCounted) { // without CONFIG, it may be a cut-over's fence
+			return err
+		} else if err := master.checkStream(&s, asked); err != nil {
+			return master.broken(err)
 		}
 		t.update(func(p *Part) {
-			p.meet(master, s.replicas)
+			p.meet(master.addr, s.replicas)
 			t.lags[t.index].add(sample{asked, s.mark(t.Events)})
 		})
 	}
 	return err
+}
+
+// checkStream takes what a master has said on another connection, and returns an error if this one should be given up.
+func (c *conn) checkStream(s *standing, asked time.Time) error {
+	switch start := c.streamStart.Load(); {
+	case start == nil:
+	case *start+c.bytesRead.Load() < s.offset:
+		if asked.Sub(*c.heardAt.Load()) > answerTimeout {
+			return errors.New("it takes writes, and its stream has stopped")
+		}
+	case s.stopping: // and would wait for an acknowledgement
+		return errStopping
+	default:
+		c.heardAt.Store(&asked)
+	}
+	return nil
 }
 
 // mark is the Offset at which a part has all that the server had.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -22,6 +23,7 @@ const (
 	ErrFollowEnded resp.Error = "ERR the follow has been cut over or abandoned"
 	ErrSuperseded  resp.Error = "ERR another follower has taken over"
 	ErrHoldsKeys   resp.Error = "ERR the cluster holds keys, and a follow needs an empty one"
+	errNoOperator  resp.Error = "ERR only an operator's request may begin or end a follow"
 )
 
 // MaxParts bounds the masters of a source.
@@ -30,7 +32,7 @@ const MaxParts = 1000
 // ofFollow starts the names of a follow's heads, among stagedRows.
 const ofFollow = 0xf9
 
-var pactName, planName = []byte{ofFollow}, []byte{ofFollow, 1}
+var pactName, planName, cutOverName = []byte{ofFollow}, []byte{ofFollow, 1}, []byte{ofFollow, 2}
 
 // Stage is how far a follow has come in one shard.
 type Stage uint8
@@ -70,6 +72,16 @@ func (p *Pact) Enter() Args { return Args{[]byte("_pact"), p.encode()} }
 
 // PlanArgs is a read that replies with a shard's Pact, and with what SavePlan has left there.
 func PlanArgs() Args { return Words("_planned") }
+
+// SwapCutOver is a write that replaces a cut-over's own notes if they are as expected, and then also enters a pact, unless that is nil.
+// It replies with the notes that it leaves.
+func SwapCutOver(expected, notes []byte, enter *Pact) Args {
+	args := Args{[]byte("_cutover"), expected, notes}
+	if enter != nil {
+		args = append(args, enter.encode())
+	}
+	return args
+}
 
 // Author is who sends changes: a Pact's Runner, for one part.
 type Author struct{ Runner, Part uint64 }
@@ -167,7 +179,7 @@ func lapsedUntil(x *request) cluster.Millis {
 
 // passesDoor reports whether a shut shard takes a write. These change no key, or finish what began before it was shut.
 func (s *Spec) passesDoor() bool {
-	return slices.Contains([]string{"_pact", "_plan", "_follow", "_wipe", "_apply", "_load", "_listen", "_notify", "_events"}, s.Name)
+	return slices.Contains([]string{"_pact", "_cutover", "_plan", "_follow", "_wipe", "_apply", "_load", "_listen", "_notify", "_events"}, s.Name)
 }
 
 // runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
@@ -212,7 +224,7 @@ func enterPact(x *request, args Args) error {
 	case x.Format < cluster.Format6:
 		return ErrOldNodes
 	case !x.Operator:
-		return Errorf("only an operator's request may begin or end a follow")
+		return errNoOperator
 	case asked.Job < own.Job || (asked.Stage == Following && asked.Runner < own.Runner):
 		return ErrSuperseded
 	case asked.Job == own.Job && asked.Stage != Open && (own.Stage == Open || own.Stage > asked.Stage):
@@ -227,6 +239,28 @@ func enterPact(x *request, args Args) error {
 	}
 	asked.Runner = max(asked.Runner, own.Runner)
 	follower{x}.store(&h, asked.encode())
+	return x.bulk(h.payload)
+}
+
+// swapCutOver is "_cutover expected notes [pact]".
+func swapCutOver(x *request, args Args) error {
+	h, err := marks{x}.row(cutOverName)
+	switch replied := len(x.out); {
+	case err != nil:
+		return err
+	case x.Format < cluster.Format7:
+		return Errorf("a cut-over needs cluster format %d", cluster.Format7)
+	case !x.Operator:
+		return errNoOperator
+	case !bytes.Equal(h.payload, args[1]) || bytes.Equal(args[1], args[2]):
+		return x.bulk(h.payload)
+	case len(args) > 3:
+		if err := enterPact(x, args[2:]); err != nil {
+			return err
+		}
+		x.out = x.out[:replied]
+	}
+	follower{x}.store(&h, args[2])
 	return x.bulk(h.payload)
 }
 
@@ -347,13 +381,17 @@ func WorkOut(entries []Entry, args Args, read []byte) ([]byte, error) {
 		c.Tx.Begin(stored)
 		return c
 	}
+	stamp := 1
 	for i := range entries {
-		r := restorer{x: e.begin(call(i+1, true)), Load: Load{Overwrite: true}}
-		if err := r.apply(&entries[i]); err != nil {
-			return nil, err
+		for piece := range entries[i].pieces {
+			r := restorer{x: e.begin(call(stamp, true)), Load: Load{Overwrite: true}}
+			if err := r.apply(&piece); err != nil {
+				return nil, err
+			}
+			stamp++
 		}
 	}
-	if _, err := Reply(e.Evaluate(call(len(entries)+1, true), Body(args))); err != nil {
+	if _, err := Reply(e.Evaluate(call(stamp, true), Body(args))); err != nil {
 		return nil, err
 	}
 	return e.Evaluate(call(0, false), read), nil

@@ -329,6 +329,7 @@ func table() []group {
 			def("_note", -1, internal, none, restoreNote, "", ""),
 			def("_noted", 2, internal, none, jobNote, "", ""),
 			def("_pact", 2, internal|Write, none, removal(outwaiting(enterPact)), "", ""),
+			def("_cutover", -3, internal|Write, none, removal(outwaiting(swapCutOver)), "", ""),
 			def("_planned", 1, internal, none, tellPlan, "", ""),
 			def("_plan", 3, internal|Write, none, authored(savePlan), "", ""),
 			def("_follow", 3, internal|Write, none, authored(followChanges), "", ""),
