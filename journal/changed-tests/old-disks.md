@@ -8,3 +8,5 @@
 | The simulation's `canElect` | It takes a disk for old only if a witness has found it so, as before | The facts now also call a disk old while its cluster is unheard. Such a shard must still heal by itself |
 | `TestOnlyRemovedStraysAreConfirmed` | Member 2 is reported by its own node, and no longer by node 6 | A member's id on another node is of a former self, and is deleted |
 | The plant "a lone voter that elects itself after a restart" | It moved with its rule | |
+| `TestTheWitnessesOfAShutdownOutlastAnyOtherZone` | Cells of 9 and 30 have 8 and 16 witnesses, and not 6 | [A stop has more](../bugs/orderly-stop-then-zone.md). The check of each zone is the same |
+| `TestAStopLeavesNoMarkInMemory`, a like check in `doubt_test.go`, and the simulation's `checkRestart` | They ask whether the memory lets a start resume, and not whether it is empty | A stop now leaves its batch there |

@@ -22,6 +22,8 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/replica/former.go", "r != nil && r.ID() == name.Replica", "r != nil && false"}},
 		"witnesses on old disks are enough": {revives("a_stopped_cell"),
 			edit{"core/node/witness.go", "Unproved: unproved", "Unproved: false"}},
+		"every start claims as if in place": {simulated("TestAStopIsNotResumedBothInPlaceAndElsewhere", "2 starts have resumed"),
+			edit{"core/replica/resume.go", "return h.wal.Marks.StoppedHere(stop)", "return true"}},
 		"a leader serves a gateway that knows a later configuration": {simulated(formerSelf, ""),
 			edit{"base/wire/request.go", "return q.WantedEpoch > epoch+1", "return false"}},
 		"a gateway goes back to an older route": {simulated(formerSelf, ""),

@@ -19,7 +19,7 @@ import (
 // witness.go is the other machines' side. See docs/replication.md.
 
 const (
-	// maxWitnesses lets a claim succeed with two of them away.
+	// maxWitnesses is how many machines hear of a node's progress.
 	maxWitnesses = 6
 	// inquireFor is how long doubtful replicas wait for the cell's answers. Later ones still count.
 	// They wait all of it, since an old disk's table need not list the machines that know better.
@@ -41,9 +41,6 @@ type stopRecord struct {
 	Batch    uint64 `cbor:",omitempty"`
 	Claimant uint32 `cbor:",omitempty"`
 }
-
-// grantsNeeded is so many of some witnesses that two claims would share two. One of those may be on an old disk.
-func grantsNeeded(witnesses int) int { return (witnesses + 3) / 2 }
 
 // inquiry is a node's inquiry into its disk.
 type inquiry struct {
@@ -133,30 +130,12 @@ func (s *inquiry) witnesses() (ids []cluster.NodeID) {
 	return ids
 }
 
-// fellowWitnesses are for a cell that is being shut down, whose machines may well return together, and without their memory.
-// A stop record costs the mark, which needs nobody's word. So there are none unless a claim could do without any other zone.
-func (s *inquiry) fellowWitnesses() (ids []cluster.NodeID) {
-	inZone := map[cluster.ZoneID]int{}
-	for _, p := range s.likeliestPeers() {
-		if inZone[p.Zone]++; p.Zone == s.Self().Zone || inZone[p.Zone] <= maxWitnesses-grantsNeeded(maxWitnesses) {
-			if ids = append(ids, p.ID); len(ids) == maxWitnesses {
-				return ids
-			}
-		}
-	}
-	return nil
-}
-
 // end leaves a stop record if it can, and then calls done.
 func (s *inquiry) end(hinted time.Duration, done func()) {
 	record := s.host != nil && !s.stopped && !s.Self().Ailing && !s.host.Empty()
 	s.stopped, s.hinted = true, hinted
-	witnesses := s.witnesses()
-	if grantsNeeded(len(witnesses)) > len(witnesses) && s.roster.Self().Doomed() {
-		witnesses = s.fellowWitnesses()
-	}
-	switch {
-	case record && s.stop == nil && grantsNeeded(len(witnesses)) <= len(witnesses):
+	switch witnesses := s.stopWitnesses(); {
+	case record && s.stop == nil && witnesses != nil:
 		s.stop = &stopRecord{Mark: s.host.Stop(), Witnesses: witnesses}
 	case record && s.stop != nil:
 		claim := s.claim()
@@ -263,16 +242,24 @@ func (s *inquiry) abandonClaim() {
 	s.updateInquiry()
 }
 
-func (s *inquiry) updateInquiry() {
-	checking := s.asking && (s.now.Mono-s.began < inquireFor || s.awaitsOtherCell())
-	granted := func() bool { return s.stop != nil && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) }
-	if granted() && s.stop.Claimant != 0 {
-		s.claimInOwnName()
+// claimHolds reports whether no other start can have resumed from the stop.
+func (s *inquiry) claimHolds(unheard bool) bool {
+	all := len(s.stop.Witnesses)
+	if s.stop.Batch == 0 && replica.StoppedHere(s.host, s.stop.Mark) {
+		return len(s.granted) >= grantsInPlace(all)
 	}
 	// The witnesses may all be on images as old as this one, so the rest of the cluster has its say first.
 	// It need not if so many are sure of their own disks that one of those would have had any earlier claim.
+	return len(s.granted) >= grantsNeeded(all) && (!unheard || s.sureGrants >= grantsNeeded(all)-1)
+}
+
+func (s *inquiry) updateInquiry() {
+	checking := s.asking && (s.now.Mono-s.began < inquireFor || s.awaitsOtherCell())
+	if s.stop != nil && s.stop.Claimant != 0 && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) {
+		s.claimInOwnName()
+	}
 	unheard := s.asking && !s.clusterHeard()
-	if granted() && !checking && (!unheard || s.sureGrants >= grantsNeeded(len(s.stop.Witnesses))-1) {
+	if s.stop != nil && !checking && s.claimHolds(unheard) {
 		s.env.Log.Info("resumed after a graceful stop", "replicas", s.host.Resume(s.stop.Mark))
 		s.stop, s.keeper.stale = nil, true
 	}

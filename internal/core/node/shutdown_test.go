@@ -10,7 +10,7 @@ import (
 
 // A stop record takes the place of the mark, with which a node would have resumed alone.
 func TestTheWitnessesOfAShutdownOutlastAnyOtherZone(t *testing.T) {
-	for machines, want := range map[int]int{6: 0, 9: maxWitnesses, 30: maxWitnesses} {
+	for machines, want := range map[int]int{6: 0, 9: 8, 30: maxStopWitnesses} {
 		w, table := newTown(t), make([]cluster.Machine, machines)
 		for i := range table {
 			table[i] = citizen(cluster.NodeID(i+1), 0)

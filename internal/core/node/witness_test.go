@@ -71,3 +71,11 @@ func TestTwoClaimsShareTwoWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimInPlaceSharesTwoWitnessesWithAnyOther(t *testing.T) {
+	for n := 2; n <= maxStopWitnesses; n++ {
+		if shared := grantsInPlace(n) + grantsNeeded(n) - n; shared != 2 {
+			t.Errorf("of %d witnesses they share %d", n, shared)
+		}
+	}
+}

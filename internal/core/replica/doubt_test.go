@@ -17,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 	"github.com/spotkv/spotkv/internal/core/roster"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 )
 
 // loneNode is the machine of replica 1 of five. A test plays the other four.
@@ -181,7 +182,7 @@ func TestMarkVouchesOnlyForACompleteDisk(t *testing.T) {
 			t.Errorf("after %s it resumes: %t, want %t", c.start, !c.resumes, c.resumes)
 		}
 	}
-	if n.Stop(); len(n.mark) != 0 {
+	if n.Stop(); wal.Resumes(n.mark) {
 		t.Error("a stop left the mark in memory, so its run could have two successors")
 	}
 }

@@ -34,6 +34,9 @@ func (h *Host) Stop() wal.Mark {
 	return h.wal.Marks.Stop()
 }
 
+// StoppedHere is wal.Marks.StoppedHere.
+func StoppedHere(h *Host, stop wal.Mark) bool { return h.wal.Marks.StoppedHere(stop) }
+
 // HandOn is wal.Marks.HandOn, with a random lineage. The host must not be flushed or sent anything afterwards.
 func (h *Host) HandOn(claimed wal.Mark) wal.Mark { return h.wal.Marks.HandOn(claimed, h.Rand.Uint64()) }
 

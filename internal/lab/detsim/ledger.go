@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/wal"
 )
 
 // promisedPools is written out here, so that the check cannot follow a change to the product.
@@ -124,7 +125,7 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, 
 // has kept a mark and the disk truly has every batch that the last process relied on.
 func (w *world) checkRestart(m *machine) {
 	for _, r := range m.node.Replicas() {
-		if !r.Doubtful() && (len(m.marks.mark) == 0 || m.image.logged < m.marks.reliedOn) {
+		if !r.Doubtful() && (!wal.Resumes(m.marks.mark) || m.image.logged < m.marks.reliedOn) {
 			w.failInside("a restarted replica trusts its disk", "%s: %v", m.name, r)
 		}
 	}

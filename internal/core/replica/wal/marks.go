@@ -69,6 +69,8 @@ type Marks struct {
 	run    uint64
 	// synced is the last durable batch, which at first is an earlier run's.
 	synced Mark
+	// left is what the machine's memory held at the start.
+	left Mark
 	// found is the last batch that the disk held at the start, and issued the last one written.
 	found, issued uint64
 	unsynced      []uint64
@@ -99,7 +101,7 @@ func (m *Marks) Open(log []disk.LogRecord) (last Mark) {
 	if m.memory != nil {
 		last = decodeMark(m.memory.Load())
 	}
-	if !last.HeldBy(log) {
+	if m.left = last; !last.HeldBy(log) {
 		return Mark{}
 	}
 	m.synced = Mark{last.Run, last.Batch, []uint32{last.Lineages[0]}}
@@ -155,14 +157,22 @@ func (m *Marks) Adopt(lineage uint32) {
 	}
 }
 
-// Stop takes the mark out of the machine's memory for good, and returns it.
+// Stop takes the mark out of the machine's memory for good, and returns it. What stays there has no lineage, and so resumes nothing.
 func (m *Marks) Stop() Mark {
 	if m.memory != nil {
-		m.memory.Store(nil)
+		m.memory.Store((&Mark{Run: m.synced.Run, Batch: m.synced.Batch}).append(nil))
 		m.memory = nil
 	}
 	return m.synced
 }
+
+// StoppedHere reports whether a stop was on this machine, which has neither rebooted nor written a batch since.
+func (m *Marks) StoppedHere(stop Mark) bool {
+	return m.left.Lineages == nil && m.left.Run != 0 && m.left.Run == stop.Run && m.left.Batch == stop.Batch
+}
+
+// Resumes reports whether what a MarkStore holds could let a start count by itself.
+func Resumes(stored []byte) bool { return decodeMark(stored).Lineages != nil }
 
 // HandOn ends a run that has not been granted the mark that it claims, and returns what a successor may claim.
 // That has only the lineages which the machine's memory does not vouch for. The memory keeps the others, behind

@@ -116,7 +116,7 @@ func TestAStopLeavesNoMarkInMemory(t *testing.T) {
 	if mark := p.Marks.Stop(); !mark.HeldBy(p.log) {
 		t.Errorf("the log lacks %+v", mark)
 	}
-	if p.write(); len(p.mark) != 0 {
+	if p.write(); start(2, p.log, p.mark).resumed.Lineages != nil {
 		t.Error("the run could have two successors")
 	}
 }

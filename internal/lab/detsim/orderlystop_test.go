@@ -1,0 +1,76 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Every machine is stopped gracefully at once, and some stay away. Each shard that has a majority back must serve, as after a crash.
+func TestAnOrderlyStopOutlastsWhatACrashDoes(t *testing.T) {
+	for name, away := range map[string]func(all []*machine, m *machine) bool{
+		"a zone":              func(_ []*machine, m *machine) bool { return m.facts.Zone == "z0" },
+		"all on-demand":       func(_ []*machine, m *machine) bool { return m.facts.OnDemand },
+		"a pool and one more": func(all []*machine, m *machine) bool { return m.facts.Pool == "p0" || m == all[len(all)-1] },
+	} {
+		for _, c := range []struct {
+			spot, onDemand int
+			reboot         bool
+		}{{6, 0, false}, {6, 1, false}, {6, 2, false}, {6, 3, true}, {18, 3, true}} {
+			for seed := range seeds(2) {
+				t.Run(fmt.Sprint(name, "/", c, "/", seed), func(t *testing.T) {
+					t.Parallel()
+					inFleet(t, seed, c.spot, 1, 24, func(w *world) {
+						w.setup.onDemand, w.setup.copyTime = c.onDemand, 50*time.Millisecond
+						w.foundAndSettle()
+						all := w.running()
+						for _, m := range all {
+							w.stop(m, c.reboot, func() {})
+						}
+						w.pass(2 * time.Second)
+						for _, m := range w.machinesWhere(func(m *machine) bool { return !away(all, m) }) {
+							w.boot(m)
+						}
+						w.pass(10 * time.Second)
+						for _, shard := range w.shards() {
+							if back := w.voters(shard); len(back) >= 3 && !slices.Contains(back, w.leader(shard)) {
+								t.Errorf("shard %d stays down, though %v are back", shard, back)
+							}
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// A stop's image is started on another machine, and then in place. Each hears three of the five witnesses, and the one between them forgets the first.
+func TestAStopIsNotResumedBothInPlaceAndElsewhere(t *testing.T) {
+	inFleet(t, 1, 6, 1, 1, func(w *world) {
+		w.setup.onDemand = 0
+		w.foundAndSettle()
+		s, m := &stage{world: w}, w.voters(0)[0]
+		witnesses := w.machinesWhere(func(other *machine) bool { return other != m })
+		w.startTraffic()
+		s.rest()
+		s.stopNow(m, false)
+		stopped, memory, forgetful, resumed := m.image, m.marks, snapshot(witnesses[2:3]), 0
+		w.ensnare(func(_, _ *host, f *wire.Frame) bool { return len(f.Shard) > 0 }) // or a leader would admit it
+		for i, unheard := range [][]*machine{witnesses[3:], witnesses[:2]} {
+			mend := s.sever(hostsOf(unheard)...)
+			m.image, m.marks = stopped.clone(), []markStore{{}, memory}[i]
+			if w.boot(m); w.await(3*time.Second, func() bool { return s.admitted(m) }) {
+				resumed++
+			}
+			w.crash(m)
+			mend()
+			s.swapDisks(forgetful)
+		}
+		if resumed != 1 {
+			t.Errorf("%d starts have resumed", resumed)
+		}
+	})
+}
