@@ -46,6 +46,8 @@ type CellStatus struct {
 	Vacant []cluster.CellID `json:"vacant,omitempty"`
 	// Unknown counts the shards that no leader has reported.
 	Unknown int `json:"unknown,omitempty" cbor:",omitempty"`
+	// Healthy has the hashes of the healthy shards.
+	Healthy cluster.Coverage `json:"-" cbor:"healthy,omitempty"`
 	// Stuck counts the shards that wait for their machines or for an operator.
 	Stuck int `json:"stuck"`
 	// Troubles are some of the shards that are not healthy, the worst first.

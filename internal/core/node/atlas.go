@@ -42,6 +42,8 @@ type cells struct {
 
 	// refusal says why this release cannot be in the cluster.
 	refusal error
+	// earlier are the machines that were heard to run a release which this one cannot work with.
+	earlier []cluster.NodeID
 	// atlas is replaced, never changed, since queued messages share it.
 	atlas cluster.Atlas
 	// silent are the cells that do not answer this node's planner. That is no fact

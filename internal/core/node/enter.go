@@ -26,6 +26,8 @@ func (n *Node) receiveUnjoined(f *wire.Frame) {
 			if f.Cluster == 0 {
 				n.founding.noteApplicants(c.Machines)
 			}
+		case *wire.AtlasNews:
+			n.joining.onPutOff(c.Rows)
 		case *wire.Welcome:
 			n.onWelcome(c)
 		case *wire.Describe, *wire.StatusQuery:
@@ -46,8 +48,8 @@ func (n *Node) onJoin(h *wire.Header, join *wire.Join) {
 		n.roster.Merge([]cluster.Machine{m})
 		n.rivalry.tellOutbid(&m)
 		n.usher.welcome(&m, join.Stamps)
-	} else if !n.founding.answerFounder(m) && !n.usher.refer(&m) {
-		n.usher.place(m, join.Stamps)
+	} else if !n.founding.answerFounder(m) && (n.usher.refer(&m) || !n.usher.place(m, join.Stamps)) {
+		n.usher.putOff(&m)
 	}
 }
 

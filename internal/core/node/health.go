@@ -123,8 +123,10 @@ func (n *Node) tickHealth() {
 	var deadline cluster.Millis
 	jumped := false // its time has, so others misread its own deadline
 	left := h.doomedAt - n.now.Mono
+	// A notice that was near stays so as the machine empties. One that is much later is another.
+	near := self.Doomed() && n.time.Add(left).Sub(self.Deadline) <= LongestNotice
 	// A date that the cloud names without its own time may only seem far off, by clocks that are behind.
-	distant := h.doomedAt != 0 && !h.final && h.dated == 0 && !self.Doomed() && left > leadFor(n.space.used, &self.Machine)
+	distant := h.doomedAt != 0 && !h.final && h.dated == 0 && !near && left > leadFor(n.space.used, &self.Machine)
 	if h.doomedAt != 0 && !distant {
 		deadline = n.time.Add(left)
 		n.roster.ReadClock(self, n.time)

@@ -38,6 +38,15 @@ type joining struct {
 	// seedAnsweredAt is when a seed that is in no cluster last answered, and foreignAt one in the cluster foreign.
 	seedAnsweredAt, foreignAt time.Duration
 	foreign                   cluster.ID
+	// putOffAt is when a member last said that the node must wait for its cell, and members are others that it named.
+	putOffAt time.Duration
+	members  []cluster.Contact
+}
+
+func (j *joining) onPutOff(rows []cluster.CellSummary) {
+	if j.putOffAt = j.now.Mono; len(rows) > 0 && len(rows[0].Contacts) > 0 {
+		j.members = rows[0].Contacts
+	}
 }
 
 func (j *joining) tick(applicants func() []cluster.Machine) time.Duration {
@@ -51,6 +60,9 @@ func (j *joining) tick(applicants func() []cluster.Machine) time.Duration {
 		// Seeds pass on who waits, perhaps in a ring. Only a new version shows that it still does.
 		j.roster.Self().Version++
 		j.tellSeeds(&wire.Join{Machines: applicants()})
+		if len(j.members) > 0 && j.now.Mono-j.putOffAt > rejoinInterval { // the seeds may have gone
+			j.out.Control(j.members[j.env.Rand.IntN(len(j.members))], &wire.Join{Machines: applicants()})
+		}
 		if j.asked%pingEvery == 2 {
 			j.tellSeeds(&wire.Ping{})
 		}
@@ -99,6 +111,8 @@ func (j *joining) receiveMisdirected(f *wire.Frame) {
 func (j *joining) trouble() error {
 	lately := func(at time.Duration) bool { return at != 0 && j.now.Mono-at < newsOfSeedsFor }
 	switch {
+	case j.host == nil && lately(j.putOffAt):
+		return errors.New("the node is not in a cluster yet: the cluster has answered, and is choosing its cell")
 	case j.host == nil && len(j.options.Seeds) == 0:
 		return errors.New("the node is not in a cluster yet, and has no --seed: run `spotkv init`, or give it one")
 	case j.host == nil && lately(j.seedAnsweredAt):

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +60,27 @@ func TestASeedChoosesTheCellItselfIfItsReferralsGoUnanswered(t *testing.T) {
 		})
 	})
 	if n.host == nil {
+		t.Error("it has not joined")
+	}
+}
+
+func TestAMachineThatWaitsForItsCellSaysSoAndOutlivesItsSeeds(t *testing.T) {
+	w := newTown(t)
+	w.startCells(2, cluster.Format6)
+	w.pass(20 * time.Second)
+	seed := w.nodes[6]
+	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	options := Options{Machine: cluster.Machine{Addr: "new", Pool: seed.Self().Pool, Formats: cluster.BuildFormats}, Seeds: []string{seed.Self().Addr}, Memory: budget.ForNode(32 << 20)}
+	n, err := New(options, env, disk.Contents{}, w.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.nodes = append(w.nodes, n)
+	if w.pass(2 * time.Second); !strings.Contains(fmt.Sprint(n.joining.trouble()), "choosing its cell") {
+		t.Errorf("it says: %v", n.joining.trouble())
+	}
+	w.stop(seed)
+	if w.pass(30 * time.Second); n.host == nil {
 		t.Error("it has not joined")
 	}
 }

@@ -38,3 +38,14 @@ func TestALargeDiskIsEmptiedEarlier(t *testing.T) {
 		t.Errorf("it has %v for what its link sends in %v", lead, copying)
 	}
 }
+
+func TestADistantNoticeIsAHintAgainOnceANearOneIsWithdrawn(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
+	n := w.start(table[0], table, atlasOf(cluster.Format6, table))
+	for _, left := range []time.Duration{168 * time.Hour, time.Minute, 168 * time.Hour} {
+		n.Notify(Notice{Doomed: true, Left: left})
+		if w.pass(2 * time.Second); n.roster.Self().Doomed() != (left == time.Minute) {
+			t.Errorf("with %v left, its deadline is %v", left, n.Self().Deadline)
+		}
+	}
+}

@@ -39,12 +39,11 @@ func (c *cells) turnAway(f *wire.Frame) bool {
 		return true
 	}
 	if !c.roster.Outdated(&peer.Machine) {
-		// The cluster still admits it. If this release cannot, it is this node that stops, or one upgrade out of turn would stop a fleet.
 		err := c.Self().Formats.CheckPeer(&peer.Machine)
 		if err == nil || f.Boot != peer.Boot {
 			return false
 		}
-		c.refusal = err
+		c.meetEarlierRelease(peer.ID, err)
 		return true
 	}
 	// It may have been upgraded since.
@@ -66,6 +65,28 @@ func (c *cells) turnAway(f *wire.Frame) bool {
 	}
 	c.relaying.send(f.From, &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}})
 	return true
+}
+
+// meetEarlierRelease follows a frame from a machine that the cluster still admits, and this release cannot work with.
+// The mistake is that of the fewer: this node stops if it was upgraded out of turn, and otherwise only ignores the other.
+func (c *cells) meetEarlierRelease(id cluster.NodeID, why error) {
+	if slices.Contains(c.earlier, id) {
+		return
+	}
+	c.earlier = append(c.earlier, id)
+	lead := 0
+	for _, p := range c.roster.Peers() {
+		if fits := c.Self().Formats.CheckPeer(&p.Machine) == nil; fits && !p.Gone {
+			lead++
+		} else if !fits && slices.Contains(c.earlier, p.ID) {
+			lead--
+		}
+	}
+	if lead < 0 {
+		c.refusal = why
+	} else {
+		c.env.Log.Error("ignoring a machine until it is upgraded", "why", why)
+	}
 }
 
 // onMachines takes gossip. A node that hears of its own fence tells its cell first, as the others that it knows may share it.

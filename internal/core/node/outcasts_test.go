@@ -246,3 +246,26 @@ func TestANodeStopsBesideAReleaseBelowTheFloor(t *testing.T) {
 		}
 	})
 }
+
+func TestOneLateMachineBelowTheFloorStopsNoUpgradedNode(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
+	for i := range table {
+		table[i].Formats = cluster.Formats{Oldest: 1, Newest: 3}
+	}
+	table[2].OnDemand = true
+	atlas := atlasOf(3, table)
+	upgraded := []*Node{w.start(citizen(1, 0), table, atlas), w.start(citizen(2, 0), table, atlas)}
+	w.pass(20 * time.Second)
+	late := w.start(table[2], table, atlas)
+	w.pass(20 * time.Second)
+	for _, n := range upgraded {
+		if n.Err() != nil || !n.roster.Get(3).Silent() {
+			t.Fatalf("it has stopped or believes the late one: %v", n.Err())
+		}
+	}
+	w.stop(late)
+	w.start(citizen(3, 0), table, atlas)
+	if w.pass(5 * time.Second); upgraded[0].roster.Get(3).Silent() {
+		t.Error("it is still ignored after its upgrade")
+	}
+}

@@ -31,6 +31,8 @@ type readiness struct {
 	log    *slog.Logger
 	// cells have yet to be seen healthy. The first is being asked.
 	cells []cluster.CellID
+	// healthy has the hashes of the cells that have been.
+	healthy cluster.Coverage
 	// why is the last reason to wait, or nil once there is none.
 	why                     error
 	began, nextAsk, nextLog time.Duration
@@ -51,9 +53,12 @@ func (r *readiness) whomToAsk(now time.Duration, planner cluster.NodeID, atlas c
 	if len(r.cells) == 0 || now < max(r.nextAsk, r.began+statusLag+r.roster.SuspicionTimeout()) {
 		return to, false
 	}
-	if atlas[r.cells[0]].Vacant {
+	if atlas[r.cells[0]].Vacant || (r.unanswered > 0 && r.healthy.Whole()) {
 		r.pass(now)
 		return to, false
+	}
+	if r.unanswered > cluster.BriefContacts && len(r.cells) > 1 && r.cells[0] != r.roster.Self().Cell {
+		r.cells, r.unanswered = append(r.cells[1:], r.cells[0]), 0 // the rest may show that it has no shard
 	}
 	cell, turn := r.cells[0], r.unanswered
 	r.nextAsk, r.unanswered = now+min(max((now-r.began)/16, leastAskGap), mostAskGap), turn+1
@@ -82,6 +87,7 @@ func (r *readiness) hear(status *wire.CellStatus, now time.Duration) {
 		}
 		return
 	}
+	r.healthy += status.Healthy
 	r.pass(now)
 }
 

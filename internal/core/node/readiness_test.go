@@ -85,3 +85,14 @@ func TestOnlyItsOwnStateMakesAReadyNodeUnready(t *testing.T) {
 	s.node.Notify(Notice{Doomed: true, Left: time.Minute})
 	s.want(time.Second, "doomed")
 }
+
+func TestASilentCellIsPassedOnlyIfTheOthersHaveEveryHash(t *testing.T) {
+	for shards, words := range map[cluster.ShardID]string{1: "cell 1 does not answer", 2: ""} {
+		s := newStarter(t)
+		for id := range shards {
+			s.statuses[1].Healthy += s.node.spec.Hashes(id, 0).Coverage()
+		}
+		s.statuses[4] = nil
+		s.want(20*time.Second, words)
+	}
+}

@@ -34,11 +34,19 @@ type arrival struct {
 	at time.Duration
 }
 
-// place welcomes a new machine to the cell that it chooses, unless that must wait.
-func (u *usher) place(m cluster.Machine, stamps []cluster.Millis) {
-	if u.assignCell(&m) {
+// place welcomes a new machine to the cell that it chooses, or reports that it must wait.
+func (u *usher) place(m cluster.Machine, stamps []cluster.Millis) bool {
+	placed := u.assignCell(&m)
+	if placed {
 		u.welcome(&m, stamps)
 	}
+	return placed
+}
+
+// putOff tells a new machine that it must wait, and whom else it can ask.
+func (u *usher) putOff(m *cluster.Machine) {
+	row := cluster.CellSummary{Cell: u.Self().Cell, Contacts: u.cells.atlas[u.Self().Cell].Brief().Contacts} // without a stamp, it replaces no row
+	u.out.Control(m.Contact(), &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}})
 }
 
 func (u *usher) welcome(m *cluster.Machine, stamps []cluster.Millis) {

@@ -141,6 +141,9 @@ func (p *Planner) Status() *wire.CellStatus {
 		} else {
 			unanchored += f.shard.bytes
 		}
+		if f.state == healthy {
+			status.Healthy += p.spec.Hashes(f.shard.id, f.shard.config.Depth).Coverage()
+		}
 		counts.Total++
 		counts.BySafeCopies[f.safe]++
 		*byState[f.state]++

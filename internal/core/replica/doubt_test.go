@@ -16,8 +16,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
-	"github.com/spotkv/spotkv/internal/core/roster"
 	"github.com/spotkv/spotkv/internal/core/replica/wal"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // loneNode is the machine of replica 1 of five. A test plays the other four.

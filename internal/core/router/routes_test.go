@@ -197,3 +197,13 @@ func TestAGatewayDoesNotWaitForTheDeadToBeReady(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWhoseRecordIsUnknownIsReachedThroughAVoter(t *testing.T) {
+	const stranger = 77
+	w := newMapWorld(t, 1, Options{})
+	w.route.Leader, w.route.Voters = stranger, []cluster.NodeID{stranger, 2}
+	w.run(time.Second)
+	if w.call(true); w.requests[0].Suspect != stranger {
+		t.Errorf("the voter is asked in place of %v", w.requests[0].Suspect)
+	}
+}

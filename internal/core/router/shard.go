@@ -64,9 +64,6 @@ func (d *directory) choose(s *shard, avoid *peer) (target *peer, suspect cluster
 	if leaderAnswers && leader != avoid {
 		return leader, 0
 	}
-	if leader != nil {
-		suspect = leader.ID
-	}
 	if avoid != nil {
 		s.nextTurn()
 	}
@@ -79,7 +76,7 @@ func (d *directory) choose(s *shard, avoid *peer) (target *peer, suspect cluster
 		s.nextTurn()
 	}
 	if target != nil {
-		return target, suspect
+		return target, s.leader // whose record may be in a cell that the router cannot reach
 	}
 	if avoid != nil && d.fleet.answers(avoid) {
 		return avoid, 0
