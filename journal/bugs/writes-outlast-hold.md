@@ -14,6 +14,9 @@ A call with under a quarter of a hold was refused at once whenever its cell's wi
 
 A third fix: a second stall in the same pipeline made the connection count as often slow, which gave the commands behind it whole holds again. Three stalls of 1.2 s took 3.6 s. The third command now fails at 2.65 s.
 
+A fourth fix: on a connection that had just been slow, a script got a second whole hold once it came to an undeclared key, and was answered after up to 4.7 s. The connection's simulation found that.
+Its hold now counts from its first call (`TestAStrayedScriptHasOneHoldInAll`).
+
 **What else was tried.** Nothing was built. Counting every queued command's hold from its arrival would fail a long pipeline on a healthy cluster, and hurrying behind every slow call would fail a pipeline of slow commands.
 
 **What is left.** A pipeline can still pass 3 s if its connection had a slow call within a hold before it, if its slow calls have over 64 KiB, with over three shards away, or if it is simply that long.

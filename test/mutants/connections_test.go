@@ -15,7 +15,7 @@ var connectionMutants = []struct {
 	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
 	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !mayPass(err)", "|| true"}},
-	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "c.ordered(), !o.write", "c.ordered(), true"}},
+	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.patient = !o.write", "o.patient = true"}},
 	{"a seat that is never left", "left after the end", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
 }
 

@@ -106,6 +106,8 @@ func (p *pipeline) refuse(o *op, err error) {
 		o.job.err = err
 		p.answer(o, []byte{})
 		return
+	} else if o.doubt != nil {
+		err = o.doubt.failure
 	}
 	if p.answer(o, p.shared.failure(err)); o.write && !errors.Is(err, errLeft) {
 		p.bans.add(o, err)

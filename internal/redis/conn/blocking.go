@@ -94,6 +94,10 @@ func (b *blocker) start() {
 func (b *blocker) ask(o op, args command.Args, mutes func(reply []byte) bool, then func()) {
 	muted := false
 	o.mutes = func(reply []byte) bool {
+		if b.pipe.hungUp && (hasCode(reply, notApplied) || hasCode(reply, unknown)) {
+			b.quitting = true // a close says as much, and BullMQ would take the error for a reason to reconnect what it is closing
+			return true
+		}
 		muted = mutes(reply)
 		return muted
 	}

@@ -82,6 +82,8 @@ func (p *pipeline) deadline(o *op, write bool) time.Duration {
 		at = max(own, p.now+p.haste.grace)
 	case o.fenced, p.haste.behindStall(o) && p.now < own+firstGrace:
 		at = max(own, p.now+firstGrace)
+	case o.strayed:
+		at = max(o.firstSent+hold, p.now+firstGrace)
 	}
 	// UNKNOWN must not come before a write's deadline, also from a gateway that stops.
 	if stop := time.Duration(p.shared.failsAt.Load()); stop != 0 && write {

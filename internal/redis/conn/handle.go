@@ -84,7 +84,7 @@ func (c *session) begin(spec *command.Spec) {
 }
 
 func (c *session) route(spec *command.Spec, args command.Args) error {
-	if spec.Name != "watch" && spec.Name != "ping" {
+	if c.recognize(spec, args); spec.Name != "watch" && spec.Name != "ping" {
 		clear(c.tx.failedWatch[:]) // what it reads would not be guarded by a later WATCH
 	}
 	if c.tx.open && !slices.Contains(notQueued, spec.Name) {
@@ -160,8 +160,9 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 
 // submit is enqueue for an op that has yet to get its body.
 func (c *session) submit(o op, args command.Args, then func()) {
-	args = c.tx.db.In(args)
+	o.patient = !o.write
+	args = c.tx.db.In(c.insure(&o, args))
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
-	o.body, o.proto, o.ordered, o.patient = command.Append(body, args...), c.proto, c.ordered(), !o.write
+	o.body, o.proto, o.ordered = command.Append(body, args...), c.proto, c.ordered()
 	c.enqueue(o, then)
 }

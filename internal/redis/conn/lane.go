@@ -205,7 +205,7 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 		p.noteFailure(l)
 		p.fail(l, result.Err)
 	case command.Strayed(result.Body):
-		l.ops[0].strayed = true
+		l.ops[0].strayed, l.ops[0].firstSent = true, l.sentAt
 	case !p.shared.pressed():
 		p.distribute(l, result.Body)
 	case size == 0 && !p.shared.finishes(lightBytes), size > opBytes && !l.write && !p.shared.finishes(p.held+size):

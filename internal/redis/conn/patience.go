@@ -12,6 +12,7 @@ import (
 // Several libraries take a failed read for a missing key. So the failure of a read that is alone on its connection is
 // withheld, and the read is tried again in its turn. It gets that failure once it would hold up another command, once
 // its client has closed, or at the end of a hold that the operator has set. journal/lone-reads-wait.md has the options.
+// A worker's write waits in the same way: see workers.go.
 
 // A try follows a failure after an eighth of the time that its read has waited, within these.
 const leastRest, mostRest = 20 * time.Millisecond, time.Second
@@ -45,6 +46,8 @@ func (p *pipeline) timeToWait() time.Duration {
 	o := p.ops.Front()
 	if !o.patient || p.hungUp || p.ops.Len() > 1 || p.company > 1 || p.followed {
 		return 0
+	} else if o.doubt != nil {
+		return max(o.doubt.sentAt+doubtfulFor-p.now, 0)
 	}
 	return max(min(p.shared.longestWait-(p.now-o.came), Never-p.now), 0)
 }
@@ -54,7 +57,7 @@ func (p *pipeline) waits(o *op) bool { return p.vigil != nil && o == p.ops.Front
 
 // withholds takes in that a lane's call, batch or job has failed, and reports whether that concerns only a read's vigil.
 func (p *pipeline) withholds(l *lane, err error) bool {
-	if p.waits(l.ops[0]) && p.vigil.cut {
+	if l.ops[0].noteDoubt(err, l.sentAt); p.waits(l.ops[0]) && p.vigil.cut {
 		p.yield()
 		return true
 	}

@@ -50,16 +50,20 @@ type op struct {
 	fenced bool
 	// behindFence is its txn.Request.Fenced, for the tags that it does not name.
 	behindFence func(tag uint64) bool
-	// patient means that it is a read which may wait, if it is alone.
+	// patient means that it may wait, if it is alone. It is a read, or a worker's write with a token.
 	patient bool
+	// hidesToken means that its reply ends with one for that token.
+	hidesToken bool
+	doubt      *doubt
 	// job, if not nil, is in place of a body.
 	job *job
 	// command is the Number of its command.Spec.
 	command uint16
 	// large means that the reply is too big to fetch before its turn.
 	large bool
-	// strayed means that its script has come to a tag that it has not declared.
-	strayed bool
+	// strayed means that its script has come to a tag that it has not declared, in a call that began at firstSent.
+	strayed   bool
+	firstSent time.Duration
 	// echo, on a GET, is the value that the SET just before it in the same call stores.
 	echo  []byte
 	reply []byte // nil until answered
@@ -257,6 +261,9 @@ func (p *pipeline) add(o op) {
 }
 
 func (p *pipeline) answer(o *op, reply []byte) {
+	if o.hidesToken {
+		reply = command.WithoutTokensReply(reply)
+	}
 	if o.mutes != nil && o.mutes(reply) {
 		reply = []byte{}
 	}

@@ -73,7 +73,7 @@ func (c *session) routeScript(args, eval command.Args) error {
 	lookUp := func(call Caller, within time.Duration) ([]byte, error) {
 		return s.scriptStore(call, within).Script(sha)
 	}
-	c.work(op{hash: noKeys, patient: !command.Lookup(args[0]).Has(command.Write) && !c.tx.open}, lookUp, func(source []byte, err error) {
+	c.work(op{hash: noKeys, patient: (c.worker || !command.Lookup(args[0]).Has(command.Write)) && !c.tx.open}, lookUp, func(source []byte, err error) {
 		if err != nil {
 			c.refuse(readFailure(err), args, true)
 			return

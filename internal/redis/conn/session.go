@@ -32,6 +32,8 @@ type session struct {
 	known               atomic.Bool
 	quitting            bool
 	optedOut, impatient bool // by its name
+	// worker means that it is a job library's: see workers.go.
+	worker bool
 	// movable means that the client wants to be told of a successor.
 	movable bool
 	tx      transaction
@@ -123,7 +125,7 @@ func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
 		c.sendAt = began + briefFence
 	}
 	// A fence can outlast a hold. A lone write must be answered before its client sends it again.
-	if o.write && c.pipe.company == 1 && !c.reader.Midway() {
+	if o.write && !o.patient && c.pipe.company == 1 && !c.reader.Midway() {
 		c.pausedUntil = began + c.shared.WriteHold
 	}
 	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {

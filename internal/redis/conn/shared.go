@@ -89,6 +89,7 @@ type Shared struct {
 	gathering atomic.Int64 // commands in gather
 	blocked   atomic.Int64 // commands that may block
 	draws     atomic.Uint64
+	tokens    atomic.Uint64 // made for workers' writes
 
 	open, accepted, commands atomic.Int64
 	failures                 [2]atomic.Int64 // NOTAPPLIED and UNKNOWN

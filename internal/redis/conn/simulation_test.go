@@ -91,6 +91,8 @@ func (c *caller) dial() {
 	switch l.impatient = c.w.random.IntN(4) == 0; {
 	case l.impatient:
 		c.play(&request{text: "client setname " + []string{"impatient", "impatient:unordered"}[c.w.random.IntN(2)]})
+	case strings.HasPrefix(c.keys[0], "rq:"):
+		c.play(&request{text: "client setinfo lib-name redis-py"})
 	case c.varied && c.w.random.IntN(2) == 0:
 		c.play(&request{text: "client setname unordered"})
 	case c.w.random.IntN(2) == 0: // at once, on any key that it has just given up
@@ -216,8 +218,14 @@ func (c *caller) judge(r *request, reply resp.Value) {
 		t.Fatalf("a reply is out of its place: %s got %s", r.text, r.reply)
 	case alone && !r.write && !c.line.impatient && r.failed():
 		t.Fatalf("a lone read has failed: %s got %s after %v", r.text, r.reply, took)
+	case alone && r.write && !c.line.impatient && strings.HasPrefix(c.keys[0], "rq:"):
+		// A large one may find no memory to wait in, and an earlier pipeline may have left a ban.
+		if r.failed() && len(r.text) < leastBytes && r.reply != fmt.Sprintf("%.60s", "-"+errBehind) {
+			t.Fatalf("a worker's write has failed: it got %s after %v", r.reply, took)
+		}
+		return
 	case alone && r.write && took > writeHold+time.Second/2+longestPause:
-		t.Fatalf("a lone write has outlasted its hold: it got %s after %v", r.reply, took)
+		t.Fatalf("a lone write has outlasted its hold: %.10s got %s after %v", r.text, r.reply, took)
 	case r.keys == nil || r.write || r.failed():
 		return
 	}
@@ -270,9 +278,11 @@ type crowd struct {
 	// perLine is how many share a connection.
 	perLine int
 	varied  bool
+	// prefix starts their keys.
+	prefix string
 }
 
-var crowds = []crowd{{"plain", 1, false}, {"varied", 1, true}, {"shared", 2, true}}
+var crowds = []crowd{{"plain", 1, false, ""}, {"varied", 1, true, ""}, {"shared", 2, true, ""}, {"workers", 1, true, "rq:"}}
 
 // simulate plays a seed, and returns a digest of all that the callers were told.
 func simulate(t *testing.T, seed uint64, kind crowd) (digest uint64) {
@@ -291,7 +301,7 @@ func simulate(t *testing.T, seed uint64, kind crowd) (digest uint64) {
 			if i%kind.perLine == 0 {
 				line = &sharedLine{}
 			}
-			callers[i] = &caller{w: w, line: line, varied: kind.varied, rounds: 20, keys: []string{fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)}}
+			callers[i] = &caller{w: w, line: line, varied: kind.varied, rounds: 20, keys: []string{fmt.Sprint(kind.prefix, "a", i), fmt.Sprint(kind.prefix, "b", i), fmt.Sprint(kind.prefix, "c", i)}}
 			if line.callers = append(line.callers, callers[i]); line.socket == nil {
 				callers[i].dial()
 			} else {

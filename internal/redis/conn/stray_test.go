@@ -77,3 +77,24 @@ func TestAClosedConnectionsWriteDoesNotLandAfterAScriptThatStraysToItsKey(t *tes
 		})
 	}
 }
+
+func TestAStrayedScriptHasOneHoldInAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if wire.IsStep(call.Body) {
+				time.Sleep(call.Within)
+				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied}}
+			}
+			time.Sleep(2 * time.Second)
+			return apply()
+		}
+		s := w.dial()
+		s.ask("incr earlier") // so that the next slow call is no exception
+		began := w.Mono()
+		if reply := s.ask("eval " + strayingScript + " 1 a 1 b"); w.Mono()-began > writeHold+firstGrace {
+			t.Errorf("got %s after %v", reply, w.Mono()-began)
+		}
+		w.finish()
+	})
+}

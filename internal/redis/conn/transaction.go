@@ -142,7 +142,7 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 	}
 	var tokens [][]byte
 	db := c.tx.db
-	c.work(op{hash: noKeys}, func(call Caller, _ time.Duration) (_ []byte, err error) {
+	c.work(op{hash: noKeys, patient: c.worker}, func(call Caller, _ time.Duration) (_ []byte, err error) {
 		tokens, err = command.Watch(db, args[1:], func(tag uint64, write bool, body []byte) ([]byte, error) {
 			result := call(router.Call{Tag: tag, Write: write, Body: body})
 			return result.Body, result.Err

@@ -144,7 +144,7 @@ func (w *world) Submit(calls ...router.Call) {
 	for _, call := range calls {
 		hold := map[bool]time.Duration{false: w.shared.Hold, true: w.shared.WriteHold}[call.Write]
 		if step := wire.DecodeStep(call.Body); w.losesSteps && step != nil && step.Kind == wire.Try && w.random.IntN(30) == 0 {
-			w.awayUntil = [shards]time.Duration(slices.Repeat([]time.Duration{w.Mono() + w.upTo(6*time.Second)}, shards))
+			w.stall(w.upTo(6 * time.Second))
 		}
 		w.submitted++
 		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + min(hold, cmp.Or(call.Within, hold))}

@@ -1,0 +1,45 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// This file lets a gateway give a request a token that its client knows nothing of.
+
+// WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
+// In a transaction that adds a reply, for WithoutTokensReply.
+func WithToken(args, once Args) (_ Args, addsReply bool) {
+	if !Is(args[0], "_exec") {
+		if once = slices.Concat(once, args); len(once) > MaxArgs || checkOnce(once) != nil {
+			return nil, false
+		}
+		return once, false
+	}
+	var sources Sources
+	hasKey := false
+	for _, encoded := range args[2:] {
+		queued, _, _ := sources.read(encoded, nil)
+		spec, err := Find(queued)
+		if err != nil || spec.Has(Wraps) {
+			return nil, false
+		}
+		keys, _ := spec.KeysIn(queued)
+		hasKey = hasKey || len(keys) > 0
+	}
+	if !hasKey || len(args) > MaxArgs {
+		return nil, false
+	}
+	return append(slices.Clip(args), Append(nil, once...)), true
+}
+
+// WithoutTokensReply returns the reply that such a transaction would have had without its ONCE.
+func WithoutTokensReply(reply []byte) []byte {
+	v, items, rest, err := resp.Token(reply)
+	if err != nil || v.Kind != resp.Array {
+		return reply
+	}
+	return append(resp.AppendArray(nil, items-1), bytes.TrimSuffix(rest, []byte(resp.OK))...)
+}
