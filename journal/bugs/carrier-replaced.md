@@ -6,8 +6,14 @@
 
 **Cause.** That voter had the shortest notice. Within a second a copy on another doomed machine took its place, and it deleted its rows. An offer must stand for 2 s.
 
-**Fix.** A replaced voter stays a learner while its leader hears no machine that lasts (`mayCarry`). It goes on offering the shard.
+**A first fix** kept a replaced voter as a learner while its leader heard no machine that lasts. A leader that heard a full one still removed it.
+A model tester showed that on real processes (`test/faults/d3_carrier_replaced.py`): 8 and 12 of 12 shards had no copy.
 
-**What it leaves.** If the leader hears a lasting machine that is full, the voter is removed as before. Keeping it then would bar its pool from a rescue.
+**Fix.** One function says whether a copy may be deleted, for its leader, its planner and its own node (`membership.Keeping`): only once the shard saves writes without it, and has a whole copy on a machine without a notice.
+Until then a replaced, doomed voter stays a learner, and goes on offering the shard. It no longer bars its pool from a rescue. This replaced three comparisons of deadlines.
 
-**Test.** `TestTheLastCopiesLeaveByAVoterThatWasReplaced` fails on all three seeds without it.
+**Cost.** Doomed machines keep replaced copies, and get their entries, for longer.
+
+**What it leaves.** A configuration has twelve members at most, and at that size the replaced ones are removed. They keep their rows.
+
+**Test.** `TestTheLastCopiesLeaveByAVoterThatWasReplaced` and `TestAReplacedVoterStaysThoughTheLeaderHearsAFullMachine`, each with a planted bug.

@@ -1,6 +1,6 @@
-# A member that missed a split gives up the upper half too early (open)
+# A member that missed a split gave up the upper half too early
 
-**Found by** reading, as a limit of the design. A [model-made review](../review-of-splits.md) then scripted it.
+**Found by** reading, as a limit of the design. A [model-made review](../review-of-splits.md) then scripted it, and a model tester lost 130 of 200 keys on real processes (`test/faults/d4_missed_split_drops_a_half.py`).
 
 **How it showed.** An anchor had held a key for a minute. It missed a split, and took a snapshot of the parent. All spot machines then died without notice, before it had the child's.
 `recover` said that all the child's data was lost. Without the split it would have had the anchor's older rows, and lacked only the writes since.
@@ -22,18 +22,13 @@ A shard splits only while all members answer, so the member must fall behind wit
 | Install both snapshots together | The parent's rescue would wait for the child's leader, which may not exist or may have removed this member |
 | Let the hollow replica keep the stored tables, uncounted | The store needs an install that divides, and `recover` must count such a half and find its alarms. This covers all three ways, and looks best |
 
-**A fix that is not in.** [This patch](missed-split-drops-a-half.patch) joins the first way out to the last. The replica that goes counts its upper half, and leaves those rows to the hollow child.
+**Fix.** It joins the first way out to the last. The replica that goes counts its upper half, and leaves those rows to the hollow child as a *relic* (`replica/hollow.go`). A blank or salvaged one does too.
 The disk stores that in one commit with the parent's install or drop (`Bequeath`), so the parent is never stored at a depth that its log has not reached.
-The stored tables alone would not do, since they lack all writes since the last checkpoint. Only `recover` uses the rows, when there is no other copy, and it warns of a loss.
+The stored tables alone would not do, since they lack all writes since the last checkpoint. Only `recover` uses the rows, when there is no other copy, and it warns of a loss. It needs format 7.
 
-With it the open test gets its key back, and fails again if the rows are not kept. The touched packages' tests pass, but of the simulation's only the stories of splits and recoveries were run, with all seeds, and 200 seeds.
-Those pass, and the 31 planted bugs of splits are still caught. It never ran on real processes, and is held back for these reasons. The first two were read, and not shown.
+**Cost.** The count runs on the node's thread. A bare scan of 48 MB in 697,000 rows took 35, 43 and 51 ms, from memory on a busy machine. A cold disk was not measured. The rows take room until the child's snapshot comes.
 
-- A drop now writes a table first, and frees only half a shard. A full disk depends on drops, and its reserve may not cover that.
-- The count ignores a failed read, which was safe only after `recover` had read the copy through. A bad block would give the child wrong totals.
-- It counts on the node's thread, and now amid rescues. A bare scan of 48 MB in 697,000 rows took 35, 43 and 51 ms, from memory on a busy machine. A cold disk was not measured.
-- No test cuts the real store's power during the new commit, and no story recovers after a removal.
+**What it leaves.** No relic is kept if a read fails during the count, or if the disk has no room for the unstored rows, since a full disk depends on drops. A doomed machine does not hand a relic on.
 
-A blank or salvaged replica leaves no hollow, so it still gives up its rows. The patch also lacks a planted bug, and the changes to comments and the manual.
-
-**Test.** `TestOpenBugAMemberThatMissedASplitGivesUpTheUpperHalf` shows the first way, and `TestARecoveryFindsAChildsLastRows` guards the third.
+**Test.** `TestAMemberThatMissedASplitKeepsTheUpperHalf`, with a planted bug, and `TestAMemberThatTheParentHasRemovedKeepsTheUpperHalf` cover the first two ways, and `TestARecoveryFindsAChildsLastRows` the third.
+`TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped` cuts the real store's power after the commit, but not in the middle of it.

@@ -76,7 +76,7 @@ var mutants = []struct {
 		{"core/replica/removal.go", "Reject: !spare", "Reject: !spare && false"},
 	}},
 	{"a planner that has strays deleted while their shard takes no writes", copyDropped, []edit{
-		{"core/planner/observe.go", " && p.examine(s).state >= degraded", ""},
+		{"core/planner/observe.go", "Saves: p.examine(s).state >= degraded", "Saves: true"},
 	}},
 	{"numbering a recovery below an earlier one", "after a second recovery: a shard keeps a voter that has no replica", []edit{
 		{"ops/admin/plan.go", "perMillisecond = 1 << 10", "perMillisecond = 0"},

@@ -10,6 +10,8 @@ var parkingMutants = []struct {
 	{"a muster counts a member that lacks old entries", []catcher{story("standby_promoted_as_it_falls_behind", "no answer yet")}, countsALaggard},
 	{"the only voter that can hand a shard on is removed", []catcher{simulated("TestTheLastCopiesLeaveByAVoterThatWasReplaced", "a saved write died")},
 		edit{"core/replica/reconfigure.go", " || mayCarry(l, i)", ""}},
+	{"that voter is removed if its leader hears a full machine", []catcher{simulated("TestAReplacedVoterStaysThoughTheLeaderHearsAFullMachine", "a saved write died")},
+		edit{"core/replica/carrier.go", "!l.r.keeping().Lasts", "!slices.ContainsFunc(l.r.host.Roster.Known(), keeps)"}},
 	{"a learner's log waits for its second copy", []catcher{story("replay_races_a_second_copy", "blank [6]")},
 		edit{"core/replica/survivors.go", "races := f.move.Restoring() &&", "races := false &&"}},
 	{"no more shards park at once when they are late", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},

@@ -38,7 +38,7 @@ func TestRangeMutants(t *testing.T) {
 		"a recovery misses a split in a log": {simulated(recovery, "seed 0"),
 			edit{"ops/admin/plan.go", "r.Depth = max(r.Depth, c.Depth)", ""}},
 		"a recovery makes a child empty beside its parent's copy": {simulated(recovery, "seed 0"),
-			edit{"ops/admin/plan.go", "bearer(forebears); h != nil", "bearer(nil); h != nil"}},
+			edit{"ops/admin/plan.go", "cmp.Or(bearer(forebears), relic(replicas))", "bearer(nil)"}},
 		"a recovery waits for an old copy that will never split": {simulated("TestARecoveryCutsAChildOutOfACopyThatItsParentDoesNotNeed", "waits for ever"),
 			edit{"ops/admin/lineage.go", "return repairs[at].Node == h.node", "return true"}},
 		"a recovery rebuilds a shard over its child": {catcher{"ops/admin", "^TestARecoveryGivesEachHashOneOwner$", "0/0"},

@@ -38,6 +38,7 @@ const Format6 Format = 6
 //   - transactions that carry each script's source once
 //   - the command _doubt, restores of some hashes by the nodes, and the refusal of older programs' backups
 //   - the record of a cut-over, and the command _cutover
+//   - hollow replicas that keep their rows as relics
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

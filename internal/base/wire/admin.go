@@ -107,6 +107,8 @@ type ReplicaFacts struct {
 	Unreadable bool `cbor:",omitempty"`
 	// Hollow means that it has only a vote, and no rows: it has missed the split that made its shard.
 	Hollow bool `cbor:",omitempty"`
+	// Relic means that it is Hollow, but has readable rows from before the split.
+	Relic bool `cbor:",omitempty"`
 	// Unled means that it has had no leader since its node started, or has not heard a majority since that was paused.
 	Unled bool `cbor:",omitempty"`
 	// AsOf is the date of its last applied entry. It has every write that was acknowledged before then.

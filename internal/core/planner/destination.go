@@ -147,7 +147,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 // leader goes by, whatever the table says of its members.
 func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 	for i := range s.config.Members {
-		if member := &s.config.Members[i]; member.Node == m.ID || (member.Pool == m.Pool && !vacated.Has(i)) {
+		if member := &s.config.Members[i]; member.Node == m.ID || (member.Pool == m.Pool && !vacated.Has(i) && !member.Retired) {
 			return false
 		}
 	}

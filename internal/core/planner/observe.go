@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
 const (
@@ -80,18 +81,18 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	return new(ack)
 }
 
-// mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts as long: a recovery may need it.
+// mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
-	return s != nil && s.config.Disowns(stray.Replica, on.ID) && p.examine(s).state >= degraded && s.lastsAsLongAs(on, p.now)
+	return s != nil && s.config.Disowns(stray.Replica, on.ID) && membership.Keeping{Saves: p.examine(s).state >= degraded, Lasts: s.lasts(p.now)}.MayDelete()
 }
 
-// lastsAsLongAs reports whether a whole copy is on a machine that is taken no sooner than another.
+// lasts reports whether a whole copy is on a machine without a notice.
 // One that has only just begun to answer does not count, since its notice may still be on its way.
-func (s *shard) lastsAsLongAs(other *machine, now time.Duration) bool {
+func (s *shard) lasts(now time.Duration) bool {
 	for i, m := range s.nodes {
 		known := !m.silent() && now >= m.knownAgainAt
-		if known && !s.behind.Has(i) && (!m.Doomed() || (other.Doomed() && m.Deadline >= other.Deadline)) {
+		if known && !s.behind.Has(i) && !m.Doomed() {
 			return true
 		}
 	}

@@ -169,11 +169,10 @@ func (c *carriage) end(r *Replica, led bool) wire.LogEnd {
 	return r.log.end()
 }
 
-// mayCarry reports whether a retired member must stay one. Its leader hears no machine that lasts, and it may be the only one that does.
+// mayCarry reports whether a retired member must stay one, and so get every write. No copy lasts yet, and it may be the only one that can hand the shard on.
 func mayCarry(l *leader, i int) bool {
-	c := l.config()
-	return c.Members[i].Retired && len(c.Members) < cluster.MaxMembers && l.followers[i].present() && imperilled(l.r) &&
-		!slices.ContainsFunc(l.r.host.Roster.Known(), keeps)
+	c, f := l.config(), &l.followers[i]
+	return c.Members[i].Retired && len(c.Members) < cluster.MaxMembers && f.present() && f.peer.Doomed() && imperilled(l.r) && !l.r.keeping().Lasts
 }
 
 // carried reports whether a leader must leave its log as it is, and the salvaged copies where they are.

@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
 // A member may pass a split without applying it: by a snapshot, or by its removal. It is a member of the child all the
-// same, which may need its vote. So it leaves a hollow replica, which has no rows, and a log that ends before the split.
+// same, which may need its vote. So it leaves a hollow replica, whose log ends before the split.
 // To Raft that is a voter which is far behind. It never leads, attests or is copied, and a snapshot makes it whole.
+// Until then it keeps its old rows as a relic, for a recovery that finds nothing better.
 // One that a recovery has overtaken leaves none: the child's own recovery has not counted on it.
 
 // parting is what a replica that goes passes on to the children that it never had.
@@ -26,16 +31,24 @@ func partingOf(r *Replica) *parting {
 	return cmp.Or(r.parting, &parting{doubt: r.voice.doubt | r.state.Life&blankBit})
 }
 
-// leaveHollows is for a replica that the disk has just been told to drop, or to replace by one of some depth.
-func leaveHollows(old *Replica, depth cluster.Depth) {
-	h, was, p := old.host, &old.state, partingOf(old)
-	if p.doubt&blankBit != 0 || !h.Spec.Valid(old.shard, depth) {
-		return
+// leaveHollows is for a replica that the host has just removed, or replaced by one of some depth and state.
+// It reports whether that has missed any children. If so it has had the disk make the whole change.
+func leaveHollows(old *Replica, depth cluster.Depth, state []byte, staged disk.Staged) bool {
+	h, was, p := old.host, old.state, partingOf(old)
+	if !h.Spec.Valid(old.shard, depth) || depth <= was.Config.Depth {
+		return false
 	}
+	relics, blank := cutRelics(old, depth), p.doubt&blankBit != 0
+	if blank && relics == nil {
+		return false
+	}
+	var heirs []disk.ShardChanges
+	var made []*Replica
 	for shard := range h.Spec.Children(old.shard, was.Config.Depth, depth) {
 		s := State{
-			Format: stateFormat, Life: h.draw(false), Replica: was.Replica, Hard: disk.HardState{Term: was.AppliedTerm, Commit: was.Applied},
+			Format: stateFormat, Life: h.draw(blank), Replica: was.Replica, Hard: disk.HardState{Term: was.AppliedTerm, Commit: was.Applied},
 			Applied: was.Applied, AppliedTerm: was.AppliedTerm, Config: was.Config, Admissions: was.Admissions, Hollow: true,
+			Relic: relics != nil, Ledger: relics[shard].ledger,
 		}
 		s.Config.Depth = h.Spec.BornAt(shard)
 		r := h.newReplica(shard, s)
@@ -43,8 +56,54 @@ func leaveHollows(old *Replica, depth cluster.Depth) {
 			r.voice.doubt = 0
 		}
 		h.put(r)
-		h.Disk.Install(shard, r.span, codec.Marshal(&s), nil, func() { h.startIfCurrent(r) })
+		heirs = append(heirs, disk.ShardChanges{Shard: shard, Span: r.span, State: codec.Marshal(&s), RowBytes: s.Ledger.Bytes, Rows: relics[shard].unstored})
+		made = append(made, r)
 	}
+	start := func(replicas ...*Replica) func() {
+		return func() {
+			for _, r := range replicas {
+				h.startIfCurrent(r)
+			}
+		}
+	}
+	if state != nil {
+		made = append(made, h.replicas[old.shard])
+	}
+	span := h.Spec.Hashes(old.shard, depth).Span()
+	if relics != nil {
+		h.Disk.Bequeath(old.shard, span, state, staged, heirs, start(made...))
+		return true
+	}
+	h.Disk.Bequeath(old.shard, span, state, staged, nil, start(made[len(heirs):]...))
+	for i, heir := range heirs {
+		h.Disk.Install(heir.Shard, heir.Span, heir.State, nil, start(made[i]))
+	}
+	return true
+}
+
+// relic is a child's part of a replica from before its birth, besides the stored rows.
+type relic struct {
+	ledger   serve.Ledger
+	unstored *rows.Layer
+}
+
+// cutRelics takes a closed replica apart. It returns nil if the rows cannot be read, or the disk
+// is so full that it needs the drop and could not write the unstored ones.
+func cutRelics(old *Replica, depth cluster.Depth) map[cluster.ShardID]relic {
+	h, s := old.host, &old.state
+	if h.Format < cluster.Format7 || (s.Hollow && !s.Relic) || old.Unreadable() || h.Disk.Free() <= h.Unstored() {
+		return nil
+	}
+	relics := map[cluster.ShardID]relic{}
+	for shard := range h.Spec.Children(old.shard, s.Config.Depth, depth) {
+		d, err := old.serving.DivideNow()
+		if err != nil {
+			return nil
+		}
+		old.applyNormal(&raftpb.Entry{Index: new(s.Applied), Term: new(s.AppliedTerm), Data: d.Changes})
+		relics[shard] = relic{s.Ledger.Halve(d, s.Applied), old.serving.Shed(h.Spec.Hashes(shard, h.Spec.BornAt(shard)).Span())}
+	}
+	return relics
 }
 
 // splitsByLog has a replica apply the splits in its log that a snapshot shows to have committed, and reports
@@ -60,5 +119,5 @@ func splitsByLog(r *Replica, snapshot *State) bool {
 	return false
 }
 
-// Hollow reports whether the replica has only a vote, and no rows.
+// Hollow reports whether the replica has only a vote, and no rows that it may serve.
 func (r *Replica) Hollow() bool { return r.state.Hollow }

@@ -19,6 +19,7 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 	}
 	if r.state.Hollow {
 		facts.LastTerm, facts.LastIndex, facts.Unreadable, facts.Hollow = 0, 0, true, true
+		facts.Relic = r.state.Relic && !r.Unreadable()
 	}
 	return facts
 }
@@ -61,7 +62,7 @@ func cutDown(r *Replica, depth cluster.Depth) {
 	r.close()
 	setApart(applyStopped(r, r.log.after(r.Applied()))...)
 	for r.state.Config.Depth < depth {
-		division := r.serving.DivideNow()
+		division, _ := r.serving.DivideNow() // a recovery has read the rows through
 		r.state.Config.Depth++
 		setApart(halve(r, r.log.end(), division))
 	}

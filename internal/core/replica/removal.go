@@ -5,15 +5,16 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/membership"
 )
 
-// A removed replica is deleted only once its shard can save writes without it, and has a member that lasts as long.
+// A removed replica is deleted only once its shard can save writes without it, and has a whole copy without a notice (membership.Keeping).
 // Until then, as after a recovery or while the shard is parked, its rows may be
 // the last that a further loss leaves, and so it is kept for a recovery to find.
 
 // removalNotice tells a former member that it has been removed, and whether to keep its rows.
-func (r *Replica) removalNotice(to cluster.ReplicaID, on cluster.NodeID) *wire.ShardMessage {
-	spare := r.leader != nil && r.state.Config.Saves(r.leader.members((*follower).able)) && !carried(r.leader) && outlastedByMember(r.leader, on)
+func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
+	spare := r.leader != nil && r.keeping().MayDelete()
 	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare, Commit: uint64(r.state.Config.Depth)}
 	if r.leader != nil {
 		notice.Term = r.Term()
@@ -27,11 +28,15 @@ func (r *Replica) removalNotice(to cluster.ReplicaID, on cluster.NodeID) *wire.S
 	return notice
 }
 
-// outlastedByMember reports whether a whole copy is on a machine that is taken no sooner than another.
-func outlastedByMember(l *leader, node cluster.NodeID) bool {
-	h := l.r.host
-	due := h.deadline(h.Roster.Get(node))
-	return h.deadline(h.self()) >= due || slices.ContainsFunc(l.followers, func(f follower) bool { return l.caughtUp(&f) && h.deadline(f.peer) >= due })
+// keeping returns what a replica knows of the members. A follower takes the voters for whole.
+func (r *Replica) keeping() membership.Keeping {
+	c, l := &r.state.Config, r.leader
+	stays := func(node cluster.NodeID) bool { return !r.host.Roster.Get(node).Silent() && !r.KnowsDoomed(node) }
+	if l == nil {
+		return membership.Keeping{Saves: !c.Parked(), Lasts: slices.ContainsFunc(c.VoterNodes(), stays)}
+	}
+	lasting := l.members(func(f *follower) bool { return (f.id == r.ID() || l.caughtUp(f)) && stays(f.peer.ID) })
+	return membership.Keeping{Saves: c.Saves(l.members((*follower).able)) && !carried(l), Lasts: lasting != 0}
 }
 
 func (r *Replica) onRemoved(notice *wire.ShardMessage) {
@@ -53,7 +58,7 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 
 // onOwnRemoval follows the applying of a configuration that leaves this replica out.
 func (r *Replica) onOwnRemoval() {
-	if !r.state.Config.Parked() {
+	if r.keeping().MayDelete() {
 		r.phase = removed
 		return
 	}

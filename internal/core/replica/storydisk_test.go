@@ -192,3 +192,7 @@ func (f *spoolFile) Load(done func([]*raftpb.Entry)) {
 }
 
 func (f *spoolFile) Discard() { f.entries = nil }
+
+func (*devices) Bequeath(cluster.ShardID, rows.Span, []byte, disk.Staged, []disk.ShardChanges, func()) {
+	panic("a story has one shard")
+}

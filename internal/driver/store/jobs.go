@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -42,12 +43,26 @@ func (s *Store) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges, d
 
 // Install implements disk.Disk. The rows come from Stage, or are nil for none.
 func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, staged disk.Staged, done func()) {
+	s.jobs.push(installJob(shard, span, state, staged, done))
+}
+
+// Bequeath implements disk.Disk.
+func (s *Store) Bequeath(shard cluster.ShardID, span rows.Span, state []byte, staged disk.Staged, heirs []disk.ShardChanges, done func()) {
+	j := installJob(shard, span, state, staged, done)
+	if j.shards = slices.Clone(heirs); state == nil {
+		s.reserve.drops.Add(1)
+		j.next, j.drop = nil, true
+	}
+	s.jobs.push(j)
+}
+
+func installJob(shard cluster.ShardID, span rows.Span, state []byte, staged disk.Staged, done func()) *job {
 	j := &job{done: done, shard: shard, next: &version{shard: shard, span: span, state: state, life: new(life)}}
 	if staged != nil {
 		arrived := staged.(*Staged)
 		j.staged, j.next.tables, j.next.rowBytes = arrived.file, arrived.content.Tables, arrived.content.RowBytes
 	}
-	s.jobs.push(j)
+	return j
 }
 
 // Drop implements disk.Disk.
@@ -105,8 +120,23 @@ func (s *Store) finish(jobs ...*job) {
 // replace carries out installs, drops and saves of the identity.
 func (s *Store) replace(jobs []*job) error {
 	newFiles := slices.ContainsFunc(jobs, func(j *job) bool { return j.staged != nil })
-	err := s.commit(newFiles, func(c *change) {
-		for _, j := range jobs {
+	out, heirs := output{store: s, fs: s.fs}, make([][]*version, len(jobs))
+	defer out.release()
+	for i, j := range jobs {
+		var err error
+		if heirs[i], err = out.writeChanges(j.shards); err != nil {
+			return err
+		}
+	}
+	if err := out.finish(); err != nil {
+		return err
+	}
+	err := s.commit(newFiles || len(out.files) > 0, func(c *change) {
+		for i, j := range jobs {
+			for _, v := range heirs[i] {
+				v.succeed(cmp.Or(c.shards[j.shard], s.catalog.shards[j.shard]))
+				c.shards[v.shard] = v
+			}
 			if j.drop || j.next != nil {
 				c.shards[j.shard] = j.next
 			} else if j.identity != nil {
@@ -136,18 +166,14 @@ func (s *Store) checkpoint(j *job) error {
 	threads.Need()
 	out := output{store: s, fs: s.fs}
 	defer out.release()
-	versions := make([]*version, len(j.shards))
-	for i, c := range j.shards {
-		tables, err := out.write(sizeOf(c.Rows), func(w *table.Writer) error { return w.AddLayer(c.Rows) })
-		if err != nil {
-			return err
-		}
-		versions[i] = &version{shard: c.Shard, span: c.Span, state: c.State, rowBytes: c.RowBytes, tables: tables, life: new(life)}
+	versions, err := out.writeChanges(j.shards)
+	if err != nil {
+		return err
 	}
 	if err := out.finish(); err != nil {
 		return err
 	}
-	err := s.commit(len(out.files) > 0, func(c *change) {
+	err = s.commit(len(out.files) > 0, func(c *change) {
 		c.mark = &logMark{s.log.salt, j.logStart}
 		var old *version // a shard's children follow it
 		for _, v := range versions {
@@ -168,6 +194,19 @@ func (s *Store) checkpoint(j *job) error {
 	s.review()
 	s.catalog.mu.Unlock()
 	return s.log.discard(j.logStart)
+}
+
+// writeChanges returns versions that have only the changes, until they succeed others.
+func (o *output) writeChanges(shards []disk.ShardChanges) ([]*version, error) {
+	versions := make([]*version, len(shards))
+	for i, c := range shards {
+		tables, err := o.write(sizeOf(c.Rows), func(w *table.Writer) error { return w.AddLayer(c.Rows) })
+		if err != nil {
+			return nil, err
+		}
+		versions[i] = &version{shard: c.Shard, span: c.Span, state: c.State, rowBytes: c.RowBytes, tables: tables, life: new(life)}
+	}
+	return versions, nil
 }
 
 // succeed puts a checkpoint's version on top of the last one of its shard, or of the shard that it was split from.

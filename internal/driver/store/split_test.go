@@ -142,3 +142,31 @@ func TestAMergeOfTheOldestTablesLeavesTheNewerOnesClipped(t *testing.T) {
 	f.until(func() bool { return f.view.versions[0] != lower })
 	f.check()
 }
+
+func TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped(t *testing.T) {
+	for _, state := range [][]byte{nil, []byte("later")} {
+		mem := vfs.NewCrashableMem()
+		f := newFamily(t, roomy{mem})
+		f.checkpoint(rand.New(rand.NewPCG(1, 1)), 500)
+		f.split(0)
+		f.split(0)
+		var heirs []disk.ShardChanges
+		for shard := range oneRoot.Children(0, 0, 2) {
+			unstored, span := rows.NewLayer(), f.span(shard)
+			unstored.Set(rows.Change{Key: span.Lo, Value: []byte("new")})
+			f.want[string(span.Lo)] = "new"
+			_, size := f.wanted(shard)
+			heirs = append(heirs, disk.ShardChanges{Shard: shard, Span: span, RowBytes: size, Rows: unstored})
+		}
+		f.do(func(done func()) { f.Bequeath(0, f.span(0), state, nil, heirs, done) })
+		maps.DeleteFunc(f.want, func(key, _ string) bool { return f.span(0).Contains([]byte(key)) })
+		if state == nil {
+			delete(f.depths, 0)
+		}
+		f.check()
+		synced := mem.CrashClone(vfs.CrashCloneCfg{})
+		f.close()
+		f.opened = open(t, roomy{synced})
+		f.check()
+	}
+}

@@ -239,20 +239,36 @@ func (w *world) mustHoldEveryWrite(t *testing.T, last, carrier *machine) {
 
 // The one voter that reaches the last machine is the first to go, and is replaced before its offer has stood for long enough.
 func TestTheLastCopiesLeaveByAVoterThatWasReplaced(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) { s.replaceTheCarrier(t, nil) })
+}
+
+func TestAReplacedVoterStaysThoughTheLeaderHearsAFullMachine(t *testing.T) {
 	inStory(t, func(t *testing.T, s *stage) {
-		const notice = 20 * time.Second
-		last, other, apart := s.cutOffFromRoom()
-		s.setup.copyTime = 50 * time.Millisecond
-		s.takeWithNotice(notice, s.machinesWhere(func(m *machine) bool { return m != last && m != s.followers[0] })...)
-		s.takeWithNotice(notice/2, s.followers[0])
-		s.pass(100 * time.Millisecond)
-		config := s.ledger(s.shard).newest()
-		s.operator.send(s.leader(s.shard), &wire.Order{
-			Action: wire.AddReplica, Shard: s.shard, Version: config.Version, Node: other.id, Replica: config.On(s.followers[0].id).ID,
-		})
-		s.traffic.resting = false
-		s.pass(notice)
-		s.mend(apart)
-		s.mustRecoverWhole(t)
+		facts := spotMachine(7)
+		facts.Capacity = 1
+		s.addMachine(facts)
+		full := s.machines[len(s.machines)-1]
+		s.pass(4 * time.Second)
+		full.facts.Capacity = 0
+		s.replaceTheCarrier(t, full)
 	})
+}
+
+func (s *stage) replaceTheCarrier(t *testing.T, full *machine) {
+	const notice = 20 * time.Second
+	last, other, apart := s.cutOffFromRoom()
+	s.setup.copyTime = 50 * time.Millisecond
+	s.takeWithNotice(notice, s.machinesWhere(func(m *machine) bool { return m != last && m != s.followers[0] && m != full })...)
+	s.takeWithNotice(notice/2, s.followers[0])
+	s.pass(100 * time.Millisecond)
+	config := s.ledger(s.shard).newest()
+	s.operator.send(s.leader(s.shard), &wire.Order{
+		Action: wire.AddReplica, Shard: s.shard, Version: config.Version, Node: other.id, Replica: config.On(s.followers[0].id).ID,
+	})
+	s.traffic.resting = false
+	s.pass(notice)
+	if s.mend(apart); full != nil {
+		s.restartNow(full)
+	}
+	s.mustRecoverWhole(t)
 }

@@ -102,8 +102,7 @@ func TestAChildIsSalvagedBesideAnUnappliedSplit(t *testing.T) {
 }
 
 // The anchor has had the key for a minute. All spot machines die between its snapshots of the two halves.
-func TestOpenBugAMemberThatMissedASplitGivesUpTheUpperHalf(t *testing.T) {
-	lost := false
+func TestAMemberThatMissedASplitKeepsTheUpperHalf(t *testing.T) {
 	inCradle(t, func(c *cradle) {
 		c.setup.profile = beyond
 		anchor := c.addAnchor()
@@ -120,11 +119,9 @@ func TestOpenBugAMemberThatMissedASplitGivesUpTheUpperHalf(t *testing.T) {
 		feed(false)
 		include(false)
 		c.pass(20 * time.Second)
-		lost = lost || slices.ContainsFunc(c.planRecovery(0), func(r admin.Repair) bool { return r.Loss == admin.AllLost })
 		c.recoverCells()
+		c.supplyMissingPools()
+		c.awaitHealth("after a recovery", healTime)
+		c.expect("a recovery loses what its survivor had", child, "INCR "+c.keyIn(child, 0), ":2")
 	})
-	if lost {
-		t.Skip("expected to fail: a recovery from the anchor finds nothing of the child (journal/bugs/missed-split-drops-a-half.md)")
-	}
-	t.Error("the bug no longer shows: make this an ordinary test")
 }

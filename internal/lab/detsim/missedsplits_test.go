@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // missSplit splits the root while two followers hear nothing of it. One then takes the parent's snapshot, and so has a hollow child.
@@ -37,7 +39,7 @@ func TestARecoveryMakesAChildInThePlaceOfAHollowOne(t *testing.T) {
 	inCradle(t, func(c *cradle) {
 		hollow, _, recoverFrom := c.missSplit()
 		recoverFrom(hollow)
-		c.expect("a shard that was recreated is not empty", child, "INCR "+c.keyIn(child, 0), ":1")
+		c.expect("a recovery loses what its survivor had", child, "INCR "+c.keyIn(child, 0), ":2")
 	})
 }
 
@@ -46,5 +48,33 @@ func TestARecoveryCutsAChildOutOfACopyThatItsParentDoesNotNeed(t *testing.T) {
 		hollow, stale, recoverFrom := c.missSplit()
 		recoverFrom(hollow, stale)
 		c.expect("a recovery loses what its survivor had", child, "INCR "+c.keyIn(child, 0), ":2")
+	})
+}
+
+// The member hears that the parent has removed it, and nothing of the child. Then all other machines die.
+func TestAMemberThatTheParentHasRemovedKeepsTheUpperHalf(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		c.setup.profile = beyond
+		incr, absent := "INCR "+c.keyIn(child, 0), c.followers[0]
+		c.do(parent, incr)
+		c.pass(time.Second)
+		thaw, include := c.silencePlanner(), c.exclude(absent)
+		mend := c.ensnare(func(from, to *host, _ *wire.Frame) bool { return from == &absent.host || to == &absent.host })
+		c.split()
+		c.replace(absent)
+		mend(false)
+		if !c.await(10*time.Second, func() bool { return absent.replicas[parent] == nil && absent.replicas[child] != nil }) {
+			fail("the member has not been removed", "")
+		}
+		for _, m := range c.machinesWhere(func(m *machine) bool { return m != absent }) {
+			c.destroy(m)
+		}
+		thaw(false)
+		include(false)
+		c.pass(20 * time.Second)
+		c.recoverCells()
+		c.supplyMissingPools()
+		c.awaitHealth("after a recovery", healTime)
+		c.expect("a recovery loses what its survivor had", child, incr, ":2")
 	})
 }

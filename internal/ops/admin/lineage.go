@@ -72,12 +72,22 @@ func willSplit(h held, fellows []held, repairs []Repair) bool {
 
 // bearer returns the readable forebear with the latest log, or nil.
 func bearer(forebears []held) *held {
-	readable := slices.DeleteFunc(slices.Clone(forebears), func(h held) bool { return h.Unreadable })
+	readable := slices.DeleteFunc(slices.Clone(forebears), func(h held) bool { return h.Unreadable && !h.Relic })
 	if len(readable) == 0 {
 		return nil
 	}
 	best := slices.MaxFunc(readable, compareLogs)
 	return &best
+}
+
+// relic returns the hollow replica with the latest rows from before its split, or nil.
+func relic(replicas []held) (best *held) {
+	for i, h := range replicas {
+		if h.Relic && (best == nil || h.AsOf > best.AsOf) {
+			best = &replicas[i]
+		}
+	}
+	return best
 }
 
 // takeOver has a shard without a copy made out of what its node holds of its hashes, since a node has one replica of each hash.

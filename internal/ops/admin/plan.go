@@ -113,7 +113,7 @@ func Plan(scope Scope, survivors []Survivor) []Repair {
 				repair.Discards = append(repair.Discards, h.node)
 			}
 			repair.Node = host(survivors, replicas, forebears, turn)
-			if h := bearer(forebears); h != nil {
+			if h := cmp.Or(bearer(forebears), relic(replicas)); h != nil {
 				repair.Node, repair.Loss = h.node, SavedElsewhere
 				repair.Rebuild.Replica.Config, repair.Rebuild.Replica.AsOf = h.Config, h.AsOf
 				_, repair.Absent = judge([]held{*h}, alive)

@@ -148,10 +148,10 @@ func (d *dividing) propose(call *eval.Call) {
 }
 
 // DivideNow divides the applied rows of a closed shard in one go, on the event loop. Only a recovery from before a split needs that.
-func (s *Shard) DivideNow() *entry.Division {
+// An error means that a read failed, so that the counts may be wrong.
+func (s *Shard) DivideNow() (*entry.Division, error) {
 	_, upper := s.hashes.Halves()
 	d, stored := eval.Division{Middle: upper.Span().Lo, From: s.span.Lo}, s.front.Disk.Snapshot(s.span)
-	defer stored.Close() // a recovery has read the rows through
 	var changes []byte
 	for written := rows.NewLayer(); ; {
 		call, last := &eval.Call{Lane: eval.Large, Writable: true}, !s.span.Contains(d.From)
@@ -169,7 +169,7 @@ func (s *Shard) DivideNow() *entry.Division {
 				changes = entry.AppendStep(changes, &wire.Step{Kind: wire.Release, ID: txn.ID})
 			}
 		}
-		return &entry.Division{Changes: entry.AppendRows(changes, written), Keys: d.AllKeys(), Bytes: d.Bytes}
+		return &entry.Division{Changes: entry.AppendRows(changes, written), Keys: d.AllKeys(), Bytes: d.Bytes}, stored.Close()
 	}
 }
 

@@ -21,11 +21,15 @@ func (l *Ledger) Halve(d *entry.Division, index uint64) Ledger {
 }
 
 // Halve leaves a shard the lower half of its hashes, and gives a new one the upper half's rows that the disk may lack.
-func (s *Shard) Halve(child *Shard) {
+func (s *Shard) Halve(child *Shard) { child.recent.Top = s.Shed(child.span) }
+
+// Shed is Halve, but returns those rows.
+func (s *Shard) Shed(upper rows.Span) *rows.Layer {
 	s.hashes, _ = s.hashes.Halves()
 	s.span = s.hashes.Span()
-	child.recent.Top = rows.Merge(s.recent.Top.Within(child.span), s.frozen.Top.Within(child.span))
+	shed := rows.Merge(s.recent.Top.Within(upper), s.frozen.Top.Within(upper))
 	s.recent.Top, s.frozen.Top = s.recent.Top.Within(s.span), s.frozen.Top.Within(s.span)
+	return shed
 }
 
 // Halved ends a leader's work on the whole shard, and returns its successor for the lower half in the same term.
