@@ -12,7 +12,6 @@ Beside a cell that was fit, 227 of 256 shards never left theirs (one run, on an 
 
 **What else was considered.** Ranking cells by their pools, so that shards go wherever they can take writes. Two cells could then trade places in a wave. Between a cell that has a machine and one that has none, there is only one direction.
 
-**Limits.** A cell in which some machine stays turns only to cells with five pools. So it parks its shards, and needs room for them, though the fleet may have three pools. Salvaged copies stay in their cell.
-Of 256 shards, all reached three machines in time in one run, and six in another. With the host's load at 340, 25 did not, and 39 of 274 did not reach six.
+**What it left** is [fixed since](rescues-stop-at-the-border.md). Of 256 shards, all reached three machines in time in one run, and six in another. With the host's load at 340, 25 did not, and 39 of 274 did not reach six.
 
 **Test.** `TestADoomedCellGivesItsShardsToOneThatHasOnlyBegun`, with a planted bug. The pace has no test of its own.

@@ -10,7 +10,7 @@ const (
 // Each of these bugs has lost shards that a live machine could have kept. The bound must find it in sieges, with no test made for it.
 var rescueMutants = map[string][]edit{
 	"a hinted machine takes nothing": {
-		{"core/planner/intake.go", "return m.listed && ", "return !m.AtRisk && m.listed && "},
+		{"core/planner/intake.go", "return (m.listed ", "return !m.AtRisk && (m.listed "},
 	},
 	"a machine with a distant notice takes nothing": {
 		{"core/node/health.go", "distant := ", "distant := false && "},

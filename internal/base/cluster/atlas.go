@@ -31,8 +31,10 @@ type CellSummary struct {
 	// Growth is for the whole cluster. GrowthSet rises whenever an operator sets it.
 	Growth    Growth `json:"growth,omitzero"`
 	GrowthSet Millis `json:"growth_set,omitempty"`
-	// Open means that a cell which was added has once had enough machines for shards. It stays set.
+	// Open means that a cell which was added has once had enough machines for shards, or that a founded one has once needed the others. It stays set.
 	Open bool `json:"open,omitempty"`
+	// Needy means that the cell's own machines cannot keep its shards. It needs Format7.
+	Needy bool `json:"needy,omitempty"`
 	// Vacant is as in Atlas.Vacant.
 	Vacant bool `json:"vacant,omitempty"`
 	// Shards counts the cell's, and Apart means that its running time is not every other cell's. Both are set only once there is Growth.

@@ -39,6 +39,7 @@ const Format6 Format = 6
 //   - the command _doubt, restores of some hashes by the nodes, and the refusal of older programs' backups
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
+//   - cells that say that they are in need, and shards that move between founded cells
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

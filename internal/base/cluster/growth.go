@@ -46,6 +46,17 @@ func (a Atlas) Growth() (g Growth, set Millis) {
 	return g, set
 }
 
+// Mingled reports whether a shard may have copies outside the cell that it was founded in. That is so for good
+// once a cell has been added, or one has needed the others.
+func (a Atlas) Mingled(spec Spec) bool {
+	for i := range a {
+		if i >= int(spec.Cells) || a[i].Open {
+			return true
+		}
+	}
+	return false
+}
+
 // Homes counts the cells that shards belong in. They come first. Any others are still gathering machines.
 func (a Atlas) Homes(spec Spec) int {
 	n := len(a)

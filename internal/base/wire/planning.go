@@ -26,6 +26,8 @@ type Report struct {
 	DiskFree int64    `cbor:"21,keyasint,omitempty"`
 	Received Received `cbor:"22,keyasint,omitzero"`
 	Held     Held     `cbor:"23,keyasint,omitzero"`
+	// Lodged has the bytes of its replicas that are led in other cells, by cell.
+	Lodged []int64 `cbor:"27,keyasint,omitempty"`
 	// Damaged are the shards of which it has rows that it cannot read, in order.
 	Damaged []cluster.ShardID `cbor:"24,keyasint,omitempty"`
 	// Shards are shards that it leads, and Resigned those it no longer does.

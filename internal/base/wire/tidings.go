@@ -34,6 +34,15 @@ type Tidings struct {
 	// machine holds, or zero if the cell is full-grown. A cell whose machines hold less keeps its shards.
 	Offers []cluster.Machine `cbor:",omitempty"`
 	Weight float64           `cbor:",omitempty"`
+	// Berths are machines that would take a copy for which the receiver has no place as good. Needy asks for all of the receiver's.
+	Berths []Berth `cbor:",omitempty"`
+	Needy  bool    `cbor:",omitempty"`
+}
+
+// Berth is a machine, with Room and Space as in its Report. Others is the bytes that it holds for other cells than the receiver's.
+type Berth struct {
+	Machine             cluster.Machine
+	Room, Space, Others int64
 }
 
 // Holding is a shard as a planner last heard of it.

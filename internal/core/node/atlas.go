@@ -146,7 +146,7 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools() ||
 		(len(row.Pools) == 0) != (len(old.Pools) == 0)
 	// Seeds go by the rows to tell whether a cell is full.
-	urgent = urgent || row.Open != old.Open || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
+	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
 	changed := row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || (changed && c.now.Mono >= c.rowDue) {
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
@@ -182,10 +182,16 @@ func (c *cells) tellCell(rows ...cluster.CellSummary) {
 
 // mergeFirsthand takes rows that this node is the first of its cell to see. If they raise the format the
 // whole cell hears at once, since a gateway uses it with every leader as soon as one node has told of it.
+// So it does of a cell in need, whose rescues wait for that.
 func (c *cells) mergeFirsthand(rows []cluster.CellSummary) {
 	before := c.atlas.ActiveFormat()
+	needy := slices.DeleteFunc(slices.Clone(rows), func(row cluster.CellSummary) bool {
+		return !row.Needy || int(row.Cell) >= len(c.atlas) || c.atlas[row.Cell].Needy || c.atlas[row.Cell].Stamp >= row.Stamp
+	})
 	if c.merge(rows); c.atlas.ActiveFormat() > before {
 		c.tellCell(c.atlas...)
+	} else if len(needy) > 0 {
+		c.tellCell(needy...)
 	}
 }
 
@@ -284,8 +290,8 @@ func (c *cells) homeOf(shard cluster.ShardID) cluster.CellID {
 	return c.spec.HomeAmong(shard, c.atlas.Homes(c.spec), c.atlas.Vacant())
 }
 
-// grown reports whether a cell has been added.
-func (c *cells) grown() bool { return len(c.atlas) > int(c.spec.Cells) }
+// grown reports whether shards may cross between cells.
+func (c *cells) grown() bool { return c.atlas.Mingled(c.spec) }
 
 // compareTime takes the header of a frame from some cell.
 func (c *cells) compareTime(cell cluster.CellID, h *wire.Header) {

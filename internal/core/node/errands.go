@@ -55,7 +55,7 @@ func (n *Node) onErrand(e *wire.Errand) {
 // have been added there is another: as often as not the one where it belonged before, and otherwise any.
 func (c *cells) likely(shard cluster.ShardID) []cluster.CellID {
 	home, homes := c.homeOf(shard), c.atlas.Homes(c.spec)
-	if homes == int(c.spec.Cells) {
+	if !c.atlas[:homes].Mingled(c.spec) {
 		return []cluster.CellID{home}
 	}
 	other := cluster.CellID(c.env.Rand.IntN(2 * homes))

@@ -10,8 +10,8 @@ import (
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-// mostSought bounds the machines that a node asks about in one round.
-const mostSought = 256
+// mostSought bounds the machines that a node asks about in one round, and heirsSought those of a cell that it draws as heirs.
+const mostSought, heirsSought = 256, 8
 
 // guests finds the records of the machines in other cells that this node's shards name, and has the roster keep them.
 // Nothing but the configurations says who they are, so a restart or a lost message leaves nothing to clear up.
@@ -38,7 +38,7 @@ func (g *guests) tick(p *planner.Planner) {
 	if p != nil {
 		g.need(p.Neighbours.Strangers()...)
 	}
-	if len(g.sought) == 0 {
+	if g.seekHeirs(); len(g.sought) == 0 {
 		return
 	}
 	// A machine knows its own record, and any of its cell the latest address.
@@ -51,6 +51,20 @@ func (g *guests) tick(p *planner.Planner) {
 		for i, contact := range row.Contacts {
 			if i == drawn || (g.roster.Get(contact.ID) == nil && slices.Contains(g.sought, contact.ID)) {
 				g.out.Control(contact, query)
+			}
+		}
+	}
+}
+
+// seekHeirs makes guests of a few more machines of each other cell, while a replica without a leader has nowhere to go.
+func (g *guests) seekHeirs() {
+	if !g.roster.Self().Doomed() || !slices.ContainsFunc(g.host.Strays(), func(s wire.Stray) bool { return s.Homeless > 0 }) {
+		return
+	}
+	for _, row := range g.cells.atlas {
+		for n, i := range g.env.Rand.Perm(len(row.Contacts)) {
+			if n < heirsSought && row.Cell != g.Self().Cell {
+				g.need(row.Contacts[i].ID)
 			}
 		}
 	}

@@ -112,6 +112,9 @@ func (n *Node) tickPlanner() {
 		n.send(order.To, &order.Order)
 	}
 	n.guests.post(p)
+	if p.Neighbours.Awaited(&n.cells.atlas[n.Self().Cell]) {
+		n.cells.next = min(n.cells.next, n.now.Mono+idlePlanInterval)
+	}
 	for _, pace := range p.Paces() {
 		n.send(pace.To, &pace.Pace)
 	}

@@ -81,7 +81,7 @@ func (p *Planner) anchor(s *shard) (best gain) {
 			continue
 		}
 		o := s.opening(only(i), false, cluster.ReplicationFactor)
-		o.anchor = true
+		o.anchor, o.abroad = true, true
 		to := p.destination(s, &o)
 		if to == nil || o.asVoter(to) > o.asVoter(from) {
 			continue

@@ -16,6 +16,8 @@ type catalog struct {
 	// homes counts the cells that shards belong in, unless they are vacant.
 	homes  int
 	vacant []cluster.CellID
+	// mingled is as the atlas has it for the homes, or as tidings imply.
+	mingled bool
 	// shards are in no order. Each knows its index.
 	shards []*shard
 	byID   map[cluster.ShardID]*shard
@@ -40,7 +42,7 @@ func newCatalog(spec cluster.Spec, cell cluster.CellID) catalog {
 func (c *catalog) shard(id cluster.ShardID) *shard { return c.byID[id] }
 
 // grown reports whether shards may be outside the cells that they were founded in.
-func (c *catalog) grown() bool { return c.homes > int(c.spec.Cells) }
+func (c *catalog) grown() bool { return c.mingled || c.homes > int(c.spec.Cells) }
 
 func (c *catalog) homeOf(id cluster.ShardID) cluster.CellID {
 	return c.spec.HomeAmong(id, c.homes, c.vacant)

@@ -111,6 +111,7 @@ func MayReplace(atlas cluster.Atlas, silent []cluster.CellID, pool cluster.PoolI
 // Summary returns the cell's row for the atlas. A brief silence does not change it.
 func (p *Planner) Summary() cluster.CellSummary {
 	summary := cluster.CellSummary{Cell: p.cell, Pools: map[cluster.PoolID]int{}, Leaderless: p.known == 0 && len(p.shards) > 0}
+	summary.Needy = p.handover.mayAsk && p.handover.inNeed()
 	if summary.Open = p.handover.opens(); p.splits.bytes > 0 || p.handover.full > 0 || p.grown() {
 		summary.Shards = len(p.shards)
 	}

@@ -30,11 +30,13 @@ type opening struct {
 	fill float64
 	// anchor says that only an on-demand machine will do. Other routine copies go to none.
 	anchor bool
+	// abroad says that a berth in another cell will do, if it is better than any machine here.
+	abroad bool
 }
 
 func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
 	fill := [...]float64{3: crampedFill, crampedFill, routineFill}[safe]
-	return opening{s.company(vacated, standby), vacated, safe, fill, false}
+	return opening{s.company(vacated, standby), vacated, safe, fill, false, false}
 }
 
 func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
@@ -53,16 +55,28 @@ func (p *Planner) destination(s *shard, o *opening) *machine {
 	return p.bestDestination(s, o, nil)
 }
 
-func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (best *machine) {
+func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) *machine {
+	best := bestAmong(p, p.fleet.groups, s, o, avoided)
+	if !o.abroad || len(p.fleet.abroad) == 0 || (best != nil && o.safe >= cluster.SavePools && o.asVoter(best) < zoneCrowded) {
+		return best
+	}
+	other := bestAmong(p, slices.Concat(p.fleet.groups, p.fleet.abroad), s, o, avoided)
+	if best == nil || o.safe < cluster.SavePools || o.asVoter(other)/zoneCrowded < o.asVoter(best)/zoneCrowded {
+		return other
+	}
+	return best
+}
+
+func bestAmong(p *Planner, groups []*group, s *shard, o *opening, avoided []*machine) (best *machine) {
 	var bestRank rank
-	for _, g := range p.fleet.groups {
+	for _, g := range groups {
 		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand != o.anchor) {
 			continue
 		}
 		r, misses := p.rank(g, s, o)
 		level := math.Inf(1)
 		for _, m := range g.candidates(o) {
-			if !o.routine() {
+			if r[abroadRank] = truth(m.guest); !o.routine() {
 				r[missRank], r[sacrificeRank], r[resortRank] = 0, 0, float64(m.resort())
 				r[horizonRank] = -float64(m.Horizon() / cluster.Millis(leastGain.Milliseconds()))
 			}
@@ -95,7 +109,7 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) (bes
 type rank [costRank + 1]float64
 
 // These elements are the machine's, but for slowRank. The rest are its group's.
-const missRank, horizonRank, sacrificeRank, resortRank, slowRank, closedRank, costRank = 1, 2, 3, 4, 7, 9, 11
+const missRank, horizonRank, sacrificeRank, resortRank, slowRank, abroadRank, closedRank, costRank = 1, 2, 3, 4, 7, 9, 10, 12
 
 // rank puts spread before speed for as long as there is time. A repair keeps to the best zone unless those links
 // would need over half of its notice, and to the best family unless they would also need over UndatedTime.
@@ -116,7 +130,7 @@ func (p *Planner) rank(g *group, s *shard, o *opening) (r rank, misses bool) {
 	idle := o.safe < cluster.SavePools && slices.ContainsFunc(s.nodes, func(m *machine) bool {
 		return m.group.pool == g.pool && outlasts(m.horizon(), s.ends) && s.failing.Has(s.position(m))
 	})
-	return rank{truth(idle), 5: late, zone * (1 - late), slow, crowding * (1 - slow), 0, crowding}, misses
+	return rank{truth(idle), 5: late, zone * (1 - late), slow, crowding * (1 - slow), 0, 0, crowding}, misses
 }
 
 func truth(b bool) float64 {

@@ -55,6 +55,9 @@ type machine struct {
 	received                    wire.Received
 	held                        wire.Held
 	damaged                     []cluster.ShardID
+	// others is the bytes that it holds of shards which other cells plan, and lodged the same by cell.
+	others int64
+	lodged []int64
 	// holdsUnknown means that since firstHeardAt it has reported a replica of a shard that no leader had.
 	firstHeardAt time.Duration
 	holdsUnknown bool
@@ -109,8 +112,9 @@ type fleet struct {
 	byID map[cluster.NodeID]*machine
 	// machines and guests are in order of id.
 	machines, guests []*machine
-	groups           []*group
-	labels           labels
+	// groups are those of the machines, and abroad those of the guests.
+	groups, abroad []*group
+	labels         labels
 	// meanWeight, of the willing spot machines, is set by survey.
 	meanWeight float64
 	// teams are none until adopted is set.
@@ -154,7 +158,8 @@ func (p *Planner) SetMachines(table []Machine) {
 		}
 	}
 	for _, m := range slices.Clone(p.fleet.guests) {
-		if !slices.ContainsFunc(table, func(row Machine) bool { return row.ID == m.ID }) && m.books == (books{load: m.load}) {
+		m.Guest = slices.ContainsFunc(table, func(row Machine) bool { return row.ID == m.ID })
+		if !m.Guest && m.books == (books{load: m.load}) && !p.fleet.willing(m) {
 			p.fleet.guests = slices.DeleteFunc(p.fleet.guests, func(other *machine) bool { return other == m })
 			delete(p.fleet.byID, m.ID)
 		}
@@ -293,7 +298,7 @@ func (m *machine) timeFor(bytes int64) time.Duration {
 
 // fill returns the share of its space that a machine would use with more bytes.
 func (m *machine) fill(more int64) float64 {
-	return float64(m.bytes+more) / float64(m.spaceInAll())
+	return float64(m.bytes+m.others+more) / float64(m.spaceInAll())
 }
 
 func (m *machine) spaceInAll() int64 { return cmp.Or(m.space, m.Capacity, math.MaxInt64) }

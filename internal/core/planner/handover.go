@@ -16,8 +16,8 @@ import (
 //  3. That planner replaces the members that are its guests. An anchor stays until the home has room for one.
 //
 // Nothing records a handover. If an election takes the lead back, the second step is repeated. If the home
-// is no longer fit, the old cell takes the third step itself. A cell that is not fit gives its shards to any that is,
-// and one whose machines are all leaving to any that has a machine left. See journal/added-cells.md.
+// is no longer fit, the old cell takes the third step itself. A cell that is not fit gives its shards to any that is.
+// Rescues do not wait for that: see berths.go, and journal/added-cells.md.
 
 const (
 	// An added cell opens with 1/openingShare of a full one's machines. It takes shards once gateways have had learnTime to hear of it.
@@ -38,8 +38,11 @@ type handover struct {
 	staying, spot, pools int
 	// fit says that the cell has the pools for a shard's voters.
 	fit bool
-	// needed says that some cell has shards, and no machine that is staying.
-	needed bool
+	// needed says that some cell cannot keep its shards. Until needUntil this one cannot: see berths.go.
+	needed    bool
+	needUntil time.Duration
+	// mayAsk says that there are other cells, and that shards may move to them: growth is on, and their running times agree.
+	mayAsk bool
 	// homeSince is when the planner first saw that shards belong in its cell.
 	homeSince time.Duration
 	// offered and exported are turns among the machines and the shards.
@@ -61,8 +64,12 @@ func (h *handover) review() {
 }
 
 // opens reports whether this is an added cell that has enough machines for shards, is needed for them, or has been given one by a recovery.
+// A founded one opens when it first needs the others.
 func (h *handover) opens() bool {
-	return uint16(h.p.cell) >= h.p.spec.Cells && ((h.fit && h.spot >= Opening(h.full)) || (h.needed && h.staying > 0) || h.p.known > 0)
+	if uint16(h.p.cell) < h.p.spec.Cells {
+		return h.mayAsk && h.inNeed()
+	}
+	return (h.fit && h.spot >= Opening(h.full)) || (h.needed && slices.ContainsFunc(h.p.fleet.machines, h.p.fleet.willing)) || h.p.known > 0
 }
 
 // Opening returns how many spot machines an added cell needs before it takes shards, given the size of a full one.
@@ -94,42 +101,37 @@ func (h *handover) offer(t *wire.Tidings, inNeed bool) {
 
 func (h *handover) calm() bool { return h.p.now >= h.p.calmAt && !h.p.splits.wave }
 
-// export takes the first step for as many shards as another cell has offered machines: for those
-// that belong there, and if this cell is not fit, for any that it cannot repair.
+// export takes the first step for as many of the shards that belong in another cell as that has offered machines.
 func (h *handover) export(t *wire.Tidings) {
 	p := h.p
-	routine := p.informed() && h.calm() && t.Weight <= heavierBy*p.fleet.meanWeight
-	if !p.Neighbours.takes(t.Cell) || (h.fit && !routine) {
+	if !p.Neighbours.takes(t.Cell) || !p.informed() || !h.calm() || t.Weight > heavierBy*p.fleet.meanWeight {
 		return
 	}
 	offers := slices.Clone(t.Offers)
 	for n := len(p.shards); n > 0 && len(offers) > 0; n-- {
 		h.exported++
 		s := p.shards[h.exported%len(p.shards)]
-		goes := (routine && s.home == t.Cell && s.atRest() && p.pacing.credit >= 1) || (!h.fit && s.step.why == whyNoPlace)
+		goes := s.home == t.Cell && s.atRest() && p.pacing.credit >= 1
 		if !goes || !s.orderable() || p.forked(s) || p.mayBeForked(s) || len(s.nodes) == cluster.MaxMembers || s.onItsWay() {
 			continue
 		}
 		if i := slices.IndexFunc(offers, func(to cluster.Machine) bool { return h.send(s, &to) }); i >= 0 {
-			used := offers[i]
-			if offers = slices.Delete(offers, i, i+1); s.short() { // a rescue cannot wait for the next tidings
-				offers = append(offers, used)
-			}
+			offers = slices.Delete(offers, i, i+1)
 		}
 	}
 }
 
-// onItsWay reports whether a spot machine of another cell votes in a shard, or is about to.
+// onItsWay reports whether a spot machine of its home votes in a shard, or is about to.
 func (s *shard) onItsWay() bool {
 	for i, m := range s.nodes {
-		if m.guest && !m.OnDemand && s.staying.Has(i) {
+		if m.Cell == s.home && !m.OnDemand && s.staying.Has(i) {
 			return true
 		}
 	}
 	return false
 }
 
-// send reports whether it has ordered a voter of a shard to a machine of another cell. A routine move crowds no zone.
+// send reports whether it has ordered a voter of a shard to a machine of another cell. The move crowds no zone.
 func (h *handover) send(s *shard, offer *cluster.Machine) bool {
 	p := h.p
 	to := p.fleet.machine(offer.ID)
@@ -138,12 +140,9 @@ func (h *handover) send(s *shard, offer *cluster.Machine) bool {
 		to.cond = p.fleet.conditionOf(to)
 	}
 	var move step
-	if o := s.opening(s.failing, false, min(s.safe, cluster.ReplicationFactor-1)); s.short() && s.admits(to, o.vacated) {
-		move = step{class: rescue, order: o.order(to, s.idOf(s.replacedBy(to)))}
-	}
 	for i, from := range s.nodes {
 		o := s.opening(only(i), false, cluster.ReplicationFactor)
-		if !s.short() && s.votes(i) && !from.OnDemand && s.admits(to, o.vacated) && o.keepsZones(from, to) {
+		if s.votes(i) && !from.OnDemand && s.admits(to, o.vacated) && o.keepsZones(from, to) {
 			move = step{class: mending, order: o.order(to, s.idOf(i))} // the last is the laziest
 		}
 	}
@@ -151,7 +150,6 @@ func (h *handover) send(s *shard, offer *cluster.Machine) bool {
 		return false
 	}
 	p.send(s, move)
-	p.out[len(p.out)-1].Guest = offer
 	return true
 }
 
@@ -222,7 +220,7 @@ func (h *handover) replaceGuest(s *shard) (best step) {
 		return best
 	}
 	for i, from := range s.nodes {
-		if !from.guest || s.lapsed.Has(i) {
+		if !from.guest || s.lapsed.Has(i) || (s.standby.Has(i) && s.anchorAside) {
 			continue
 		}
 		o := s.opening(only(i), s.standby.Has(i), cluster.ReplicationFactor)
@@ -243,7 +241,7 @@ func (h *handover) replaceGuest(s *shard) (best step) {
 	return best
 }
 
-// lodge sorts a machine among the guests or the cell's own. A guest has a site, but is in none of the groups that take copies.
+// lodge sorts a machine among the guests or the cell's own. Guests have groups of their own.
 func (f *fleet) lodge(m *machine, guest bool) {
 	if guest == m.guest {
 		return
@@ -255,4 +253,7 @@ func (f *fleet) lodge(m *machine, guest bool) {
 	*from, *to = slices.DeleteFunc(*from, func(other *machine) bool { return other == m }), append(*to, m)
 	slices.SortFunc(*to, func(a, b *machine) int { return cmp.Compare(a.ID, b.ID) })
 	m.guest, m.loss, m.group = guest, loss{}, &group{site: f.labels.site(&m.Machine.Machine)}
+	if guest {
+		m.group, m.joined = f.groupAbroad(m.group.site), 0
+	}
 }

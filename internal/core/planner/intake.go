@@ -49,6 +49,7 @@ func (f *fleet) survey() {
 		}
 	}
 	f.meanWeight = max(weight/max(count, 1), 1)
+	f.surveyAbroad()
 }
 
 func (f *fleet) surveyGroup(g *group) {
@@ -75,7 +76,7 @@ func (f *fleet) newcomer(m *machine) bool {
 
 // willing reports whether a machine could take a replica, now or in a moment.
 func (f *fleet) willing(m *machine) bool {
-	return m.listed && (m.cond <= suspect || m.horizon() > f.agreed) && f.now-m.heardAt < reportTimeout+f.slack &&
+	return (m.listed || (m.guest && m.reported)) && (m.cond <= suspect || m.horizon() > f.agreed) && f.now-m.heardAt < reportTimeout+f.slack &&
 		(m.refusals < patientRefusals || f.now >= m.avoidUntil)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Once a cell has been added, the planners exchange tidings. They are repeated whole, so a lost one or a new planner costs only time.
+// Once a cell has been added or has needed the others, the planners exchange tidings. They are repeated whole, so a lost one or a new planner costs only time.
 
 const (
 	tidingsEvery = time.Second
@@ -32,8 +32,8 @@ type neighbour struct {
 	contact cluster.Contact
 	heardAt time.Duration
 	// rounds counts its tidings. The rest is as in the last. Punctual means that its running time agrees.
-	rounds, homes         int
-	fit, doomed, punctual bool
+	rounds, homes                int
+	fit, doomed, needy, punctual bool
 }
 
 // neighbours is a planner's dealings with the others.
@@ -77,6 +77,7 @@ func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 	t := &wire.Tidings{
 		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed,
 		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit, Doomed: p.handover.staying == 0,
+		Needy: p.handover.inNeed() || p.queue.due[rescue] > 0, Berths: p.fleet.berths(cell, n.heard(cell) && n.cells[cell].needy),
 	}
 	for _, s := range p.shards {
 		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
@@ -135,7 +136,9 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	}
 	setHomes(p, t.Homes, slices.DeleteFunc(slices.Clone(p.vacant), func(cell cluster.CellID) bool { return cell == t.Cell && t.Fit }))
 	from, ruling := &n.cells[t.Cell], &wire.Ruling{}
-	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit, t.Doomed, t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
+	asks := t.Ask || (t.Needy && !from.needy)
+	p.mingled = true
+	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit, t.Doomed, t.Needy, t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
 	for _, held := range t.Held {
 		n.claim(t.Cell, held, ruling)
 	}
@@ -154,8 +157,11 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 			ruling.Removed = append(ruling.Removed, stray)
 		}
 	}
-	if n.rule(t.Cell, ruling); t.Ask {
+	if n.rule(t.Cell, ruling); asks {
 		n.tell(t.Cell, false)
+	}
+	if from.punctual {
+		n.takeBerths(t)
 	}
 	p.handover.export(t)
 }

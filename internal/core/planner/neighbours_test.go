@@ -80,3 +80,16 @@ func TestTwoHistoriesInTwoCellsAreHalted(t *testing.T) {
 		}
 	}
 }
+
+// Cell 1 has the books of its own part, so it is told only of the rest.
+func TestAMachineIsAsFullAsAllCellsMakeIt(t *testing.T) {
+	cells := newThreeCells()
+	host := cells[0].self
+	cells[0].Observe(host, &wire.Report{Seq: 1, Full: true, Room: 300, Space: 1000, Lodged: []int64{0, 500, 200}})
+	cells.talk(1, [3]uint64{})
+	for cell, want := range []float64{0.7, 0.2, 0.5} {
+		if got := cells[cell].fleet.machine(host).fill(0); got != want {
+			t.Errorf("cell %d takes %v of its space for used by others, want %v", cell, got, want)
+		}
+	}
+}

@@ -115,6 +115,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 		vacated |= s.lapsed
 	}
 	opening := s.opening(vacated, false, min(s.safe, cluster.ReplicationFactor-1))
+	opening.abroad = true
 	to := p.destination(s, &opening)
 	if to != nil && s.unreached != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening) {
 		to = p.bestDestination(s, &opening, nil) // another try at an unreached machine beats waiting
@@ -343,12 +344,13 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 	if opening.fill, opening.anchor = routineFill, from.OnDemand && !squats && !from.Full; squats {
 		opening.fill = crampedFill
 	}
-	mends := squats || from.cramped() || opening.asVoter(from) >= zoneCrowded
+	opening.abroad = opening.asVoter(from) >= zoneCrowded
+	mends := squats || from.cramped() || opening.abroad
 	if (opening.anchor && standby) || (!mends && (before <= refining || (s.seated(from) && opening.crowding(from.group.site) == 0))) {
 		return g // no destination could make it worth while
 	}
 	to := p.destination(s, &opening)
-	if to == nil {
+	if to == nil || (to.guest && opening.keepsZones(to, from)) {
 		return g
 	}
 	g.order = opening.order(to, s.idOf(member))

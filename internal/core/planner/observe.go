@@ -37,7 +37,10 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	m.synced = r.Full || (m.synced && r.Seq == m.seq+1)
 	m.seq, m.heardAt, m.reported, m.room = r.Seq, p.now, true, r.Room
 	m.space, m.diskFree, m.received = r.Space, r.DiskFree, r.Received
-	m.held, m.damaged = r.Held, r.Damaged
+	m.held, m.damaged, m.lodged, m.others = r.Held, r.Damaged, r.Lodged, 0
+	for _, bytes := range r.Lodged {
+		m.others += bytes
+	}
 	if m.synced {
 		m.currentAt = p.now
 	}
@@ -100,7 +103,9 @@ func (s *shard) lasts(now time.Duration) bool {
 }
 
 func (p *Planner) observeStray(from *machine, stray wire.Stray) {
-	p.shelters.observe(from, stray, p.fleet.machines, p.now)
+	if p.shelters.observe(from, stray, p.fleet.machines, p.now); stray.Homeless > 0 {
+		p.handover.needUntil = p.now + needFor
+	}
 	s := expect(p, stray.Shard)
 	if s == nil {
 		p.Neighbours.noteStray(from, stray)

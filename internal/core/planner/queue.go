@@ -76,6 +76,7 @@ func (p *Planner) decide(s *shard) step {
 	q, old := &p.queue, s.ticket
 	q.count(old, -1) // it does not wait behind itself
 	next := p.next(s)
+	p.handover.noteNeed(s, next)
 	s.ticket, s.step = p.ticketFor(s, next), next
 	q.count(s.ticket, +1)
 	if s.ticket != old {
@@ -212,7 +213,9 @@ func (p *Planner) send(s *shard, next step) {
 	switch o.action {
 	case wire.AddReplica:
 		out.Node, out.Standby = o.to.ID, o.standby
-		p.fleet.surveyGroup(o.to.group)
+		if p.fleet.surveyGroup(o.to.group); o.to.guest {
+			out.Guest = new(o.to.Machine.Machine)
+		}
 	case wire.MoveLeader:
 		out.Node, p.leaderAt = o.to.ID, p.now+leaderGap
 	default:

@@ -250,7 +250,7 @@ func (s *shard) damagedVoters() (names []string) {
 }
 
 // badlySpread reports whether a shard has a majority of its voters in one zone,
-// and a spot machine in a zone with fewer could take one. It needs a survey.
+// and a spot machine of any cell, in a zone with fewer, could take one. It needs a survey.
 func (p *Planner) badlySpread(s *shard) bool {
 	voters := s.config.Select(func(m *cluster.Member) bool { return m.Role&cluster.Incoming != 0 })
 	for i, from := range s.nodes {
@@ -265,7 +265,7 @@ func (p *Planner) badlySpread(s *shard) bool {
 		}
 		o := opening{safe: cluster.ReplicationFactor, fill: routineFill, vacated: ^voters}
 		takes := func(m *machine) bool { return m.cond == fit && (m.holds.Test(s.index) || p.fits(m, s, &o)) }
-		return slices.ContainsFunc(p.fleet.groups, func(g *group) bool {
+		return slices.ContainsFunc(slices.Concat(p.fleet.groups, p.fleet.abroad), func(g *group) bool {
 			return !g.onDemand && others.crowding(g.site) < zoneCrowded && !others.hasPool(g.pool) && slices.ContainsFunc(g.takers, takes)
 		})
 	}

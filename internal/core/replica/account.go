@@ -124,3 +124,17 @@ func (h *Host) Used() int64 {
 	}
 	return used
 }
+
+// Lodged returns the bytes of the replicas that are led in other cells, by cell.
+func (h *Host) Lodged() (bytes []int64) {
+	if len(h.Roster.Known()) == len(h.Roster.Peers()) {
+		return nil
+	}
+	for _, r := range h.ordered {
+		if p := h.Roster.Get(r.nodeOf(r.election.lead)); h.Roster.IsGuest(p) && int(p.Cell) < cluster.MaxCells {
+			bytes = append(bytes, make([]int64, max(int(p.Cell)+1-len(bytes), 0))...)
+			bytes[p.Cell] += r.state.Ledger.Bytes
+		}
+	}
+	return bytes
+}

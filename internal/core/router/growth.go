@@ -4,13 +4,13 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Once cells have been added, shards move between them. A shard counts as of its leader's cell. While some voter
+// Shards move between cells, once one has been added or is in need. A shard counts as of its leader's cell. While some voter
 // of its last route answers, that shows the way, as after any move. Otherwise the other cells are asked too.
 
 // Cells counts those that have shards.
 func (r *Router) Cells() int { return len(r.fleet.cells) }
 
-func (d *directory) grown() bool { return len(d.fleet.cells) > int(d.spec.Cells) }
+func (d *directory) grown() bool { return len(d.fleet.cells) > 1 }
 
 // followLeader puts a shard in its leader's cell.
 func (d *directory) followLeader(s *shard) {

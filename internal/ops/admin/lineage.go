@@ -155,11 +155,21 @@ func (c *Client) rebuildAll(ctx context.Context, cell *cellRecovery) error {
 	}
 }
 
-// scopesOf returns the parts of a cluster that are recovered by themselves, and their shards. Those are its cells, until one is added.
+// mingled reports whether a shard may have copies in any cell.
+func (v *view) mingled() bool {
+	for _, seed := range v.seeds {
+		if seed.Atlas.Mingled(v.spec) {
+			return true
+		}
+	}
+	return false
+}
+
+// scopesOf returns the parts of a cluster that are recovered by themselves, and their shards. Those are its cells, until one is added or has needed the others.
 // From then on any shard may have members in any cell, so there is one part, which counts as cell 0.
-func scopesOf(spec cluster.Spec, cells []census) (parts []census, scopes []Scope) {
+func scopesOf(spec cluster.Spec, cells []census, mingled bool) (parts []census, scopes []Scope) {
 	founded := spec.FoundingMap()
-	if len(cells) <= int(spec.Cells) {
+	if len(cells) <= int(spec.Cells) && !mingled {
 		for _, c := range cells {
 			scopes = append(scopes, Scope{spec, founded.ShardsIn(c.cell)})
 		}

@@ -27,7 +27,7 @@ func (c *Client) Locate(ctx context.Context, key []byte) (*Location, error) {
 	}
 	defer v.close()
 	hash, homes := cluster.Hash(key), max(v.seeds[0].Atlas.Homes(v.spec), int(v.spec.Cells))
-	home, grown := int(v.spec.Home(hash, homes)), homes > int(v.spec.Cells)
+	home, grown := int(v.spec.Home(hash, homes)), homes > 1 && v.mingled()
 	var route *wire.Route
 	for i := range homes {
 		err = errors.Join(err, v.followMap(ctx, c.timeout, cluster.CellID((home+i)%homes), func(page *wire.MapReply) bool {

@@ -226,7 +226,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []
 			return nil, nil, err
 		}
 	}
-	parts, scopes := scopesOf(v.spec, all)
+	parts, scopes := scopesOf(v.spec, all, v.mingled())
 	for i, census := range parts {
 		answering = append(answering, census.answering...)
 		cell := &cellRecovery{census: census, spec: v.spec, shards: scopes[i], discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}

@@ -1,0 +1,104 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// A cell's border means nothing to a rescue. Each planner tells each other of its berths: the machines that would take a copy.
+// They are ranked with the cell's own, and filled through the same queue and windows, wherever its own are not as good:
+// for a rescue, and for any repair, anchor or spread over zones that it has no place for.
+
+// needFor is how long a cell goes on saying that it is in need.
+const needFor = 10 * time.Second
+
+// berths lists this cell's for another. One that is not in need hears only of the on-demand machines, and of the best in each other group.
+func (f *fleet) berths(cell cluster.CellID, all bool) (list []wire.Berth) {
+	for _, g := range f.groups {
+		for _, m := range g.willing {
+			if !f.ready(m) {
+				continue
+			}
+			b := wire.Berth{Machine: m.Machine.Machine, Room: m.free() - m.wanted, Space: m.space, Others: m.bytes + m.others}
+			if int(cell) < len(m.lodged) {
+				b.Others -= m.lodged[cell]
+			}
+			if list = append(list, b); !all && !g.onDemand {
+				break
+			}
+		}
+	}
+	return list
+}
+
+// takeBerths makes guests of another cell's. An earlier release has only offers, and does not say how much room those have.
+func (n *neighbours) takeBerths(t *wire.Tidings) {
+	p, berths := n.p, t.Berths
+	for i := 0; i < len(t.Offers) && t.Berths == nil; i++ {
+		berths = append(berths, wire.Berth{Machine: t.Offers[i], Room: maxWindow * (p.largest + replicaOverhead)})
+	}
+	for _, b := range berths {
+		if b.Machine.ID == 0 || b.Machine.Cell == p.cell {
+			continue
+		}
+		m := p.fleet.machine(b.Machine.ID)
+		if m.listed {
+			continue
+		}
+		if !m.guest {
+			p.setMachine(m, &Machine{Machine: b.Machine})
+		} else if b.Machine.Newer(&m.Machine.Machine) || !m.Guest {
+			p.setMachine(m, &Machine{Machine: b.Machine, Guest: m.Guest})
+		}
+		if cond := p.fleet.conditionOf(m); cond != m.cond {
+			m.cond = cond
+			p.markStale(&m.holds)
+		}
+		if m.heardAt, m.reported, m.room, m.space, m.others = p.now, true, b.Room, b.Space, b.Others; m.room == 0 {
+			m.room = -1 // zero would mean no limit
+		}
+	}
+	p.fleet.survey()
+}
+
+// groupAbroad returns the group of the guests at a site.
+func (f *fleet) groupAbroad(at site) *group {
+	i := slices.IndexFunc(f.abroad, func(g *group) bool { return g.site == at })
+	if i < 0 {
+		i, f.abroad = len(f.abroad), append(f.abroad, &group{site: at})
+	}
+	return f.abroad[i]
+}
+
+func (f *fleet) surveyAbroad() {
+	for _, g := range f.abroad {
+		g.machines = g.machines[:0]
+	}
+	for _, m := range f.guests {
+		m.group.machines = append(m.group.machines, m)
+	}
+	for _, g := range f.abroad {
+		f.surveyGroup(g)
+	}
+}
+
+// noteNeed takes in a shard's next step. The cell is in need if its own machines cannot keep three of the shard's voters, or end a drain.
+func (h *handover) noteNeed(s *shard, next step) {
+	if !s.short() || (next.why != whyNoPlace && next.why != whyNoRoom && (next.to == nil || (!next.to.guest && next.to.cond != leaving))) {
+		return
+	}
+	if s.safe < cluster.SavePools || (s.failing != 0 && s.nodes[first(s.failing)].Draining) {
+		h.needUntil = h.p.now + needFor
+	}
+}
+
+func (h *handover) inNeed() bool { return h.p.now < h.needUntil }
+
+// Awaited reports whether a rescue waits for a change to the cell's row in the atlas.
+func (n *neighbours) Awaited(row *cluster.CellSummary) bool {
+	h := &n.p.handover
+	return h.mayAsk && ((h.inNeed() && !row.Needy) || ((h.needed || h.inNeed()) && h.opens() && !row.Open))
+}

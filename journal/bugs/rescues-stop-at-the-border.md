@@ -1,0 +1,29 @@
+# Shards died or stayed parked beside idle machines of another cell
+
+**Found by** model testers, on real processes.
+
+| Check in `test/faults` | How it showed | The rule that caused it |
+|---|---|---|
+| `rescue_has_a_fixed_pace` | 1,600 of 2,000 shards were lost beside three idle machines | A window of copies was filled once for each tidings |
+| `one_stayer_bars_other_cell` | 12 of 24 were lost, since one small machine stayed | A small cell helped only one with no machine left |
+| `parked_beside_idle_cell` | All stayed parked, with six pools in the fleet | The same |
+| `founded_cell_keeps_its_shards` | `drain` hung, and a notice lost the cell's shards | Planners talked only once a cell had been added |
+| `d8_no_help_from_another_cell` | Shards without a leader, or without room, were lost | Heirs came from the node's own cell, and a cell with five pools asked nobody |
+
+A cell whose machines had hints offered none, either.
+
+**Cause.** Rescues across cells had a path of their own, with its own queue and its own idea of a fit machine.
+
+**Fix.** That path is gone. Tidings list *berths*, with their room, and a planner ranks them with its own machines and fills them through its one queue (`planner/berths.go`).
+A cell that cannot keep three voters of a shard, or end a drain, says so in the atlas. That opens a cell that has only begun. A founded cell marks its row for good, and all cells then behave as if one had been added.
+A doomed node whose leaderless replicas have no heir draws machines of other cells from the atlas (`node/guests.go`).
+
+**What else was weighed.** Founded cells could always deal with each other. But those whose running times have parted would then have their lifetimes cut, and every `recover` would need all cells.
+
+**Cost.** Each tidings has a machine's record for each pool and each on-demand machine, and for every machine while the receiver has rescues. Once founded cells have helped each other, they are recovered together.
+Gateways look for a lost shard in every cell, also among founded ones.
+
+**What it leaves.** Founded cells with growth off, or whose running times have parted, do not help each other. A full machine gives up spare copies only for the cell that plans them.
+The simulation's bound still covers one cell, so the seeds do not judge these rescues.
+
+**Test.** `detsim/borders_test.go`, with a planted bug for each story.
