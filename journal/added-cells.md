@@ -68,4 +68,3 @@ Its handover was slow: about 2.5 shards a second, so the new cell had 2,358 of i
 
 - Cells that were founded together and whose running times have parted get no further cell. The status says so.
 - A cell keeps its row when it has been emptied, and `recover` still wants its drained machines named, or `--all-silent`.
-- No shard gives up a spare copy for [another cell's rescue](bugs/rescues-stop-at-the-border.md).

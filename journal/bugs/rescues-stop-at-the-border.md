@@ -23,7 +23,10 @@ A doomed node whose leaderless replicas have no heir draws machines of other cel
 **Cost.** Each tidings has a machine's record for each pool and each on-demand machine, and for every machine while the receiver has rescues. Once founded cells have helped each other, they are recovered together.
 Gateways look for a lost shard in every cell, also among founded ones.
 
-**What it leaves.** Founded cells with growth off, or whose running times have parted, do not help each other. A full machine gives up spare copies only for the cell that plans them.
-The simulation's bound still covers one cell, so the seeds do not judge these rescues.
+**What the bound then found.** Sieges across two cells failed in 16 seeds of 150. In 13, spare copies gave way only to their own cell's rescues, so tidings now carry the room that is wanted.
+In one, founded cells' times were a fraction of a second apart. In two, a doomed standby barred its pool from a rescue, which needs no second cell.
+
+**What it leaves.** Founded cells with growth off, or whose running times are over a second apart, do not help each other. No spare copy gives way to the salvage of another cell's leaderless shard.
+Outside `TestSiegesAcrossCells`, the seeds judge rescues only in one cell.
 
 **Test.** `detsim/borders_test.go`, with a planted bug for each story.

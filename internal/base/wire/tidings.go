@@ -37,12 +37,23 @@ type Tidings struct {
 	// Berths are machines that would take a copy for which the receiver has no place as good. Needy asks for all of the receiver's.
 	Berths []Berth `cbor:",omitempty"`
 	Needy  bool    `cbor:",omitempty"`
+	// Wants are the room that its rescues wait for on the receiver's machines.
+	Wants []Shortage `cbor:",omitempty"`
 }
 
 // Berth is a machine, with Room and Space as in its Report. Others is the bytes that it holds for other cells than the receiver's.
 type Berth struct {
 	Machine             cluster.Machine
 	Room, Space, Others int64
+	// Spare is the bytes that its cell would give up for a rescue, by the safe copies that their shards would keep.
+	Spare [cluster.ReplicationFactor + 1]int64
+}
+
+// Shortage is some bytes of room on a machine. First means that they are for shards of which no other copy stays.
+type Shortage struct {
+	Node  cluster.NodeID
+	Bytes int64
+	First bool
 }
 
 // Holding is a shard as a planner last heard of it.

@@ -30,6 +30,8 @@ const (
 	plannerRounds = 2
 	// After apartAfter answers in a row that differ by apartBy, another cell's running time counts as another.
 	apartAfter, apartBy = 2, 100 * time.Millisecond
+	// nearBy is the most that lifetimes may lose when founded cells join their running times for a rescue.
+	nearBy = time.Second
 	// maxContacts bounds a row that keeps the machines which its author never met.
 	maxContacts = 1024
 )
@@ -69,6 +71,8 @@ type link struct {
 	turn, missed int
 	// apart counts the answers in a row whose running time was not this cell's.
 	apart int
+	// near and far say whether the last one differed by less than nearBy, or more.
+	near, far bool
 }
 
 // exchange begins a round, when next has come. The planner is nil unless it is this node's.
@@ -299,7 +303,14 @@ func (c *cells) compareTime(cell cluster.CellID, h *wire.Header) {
 		if c.links[cell].apart++; h.Wall.Sub(c.time).Abs() < apartBy+c.roster.Stretch() {
 			c.links[cell].apart = 0
 		}
+		near := h.Wall.Sub(c.time).Abs() < nearBy
+		c.links[cell].near, c.links[cell].far = near, !near
 	}
+}
+
+// timesNear reports whether that holds for all the cells that have answered, and for one at least.
+func (c *cells) timesNear() bool {
+	return slices.ContainsFunc(c.links, func(l link) bool { return l.near }) && !slices.ContainsFunc(c.links, func(l link) bool { return l.far })
 }
 
 // tellOther sends a message to two machines of another cell. This node cannot tell which are dead. The first in its row wrote that, so it ran lately.

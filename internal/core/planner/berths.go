@@ -22,8 +22,8 @@ func (f *fleet) berths(cell cluster.CellID, all bool) (list []wire.Berth) {
 			if !f.ready(m) {
 				continue
 			}
-			b := wire.Berth{Machine: m.Machine.Machine, Room: m.free() - m.wanted, Space: m.space, Others: m.bytes + m.others}
-			if int(cell) < len(m.lodged) {
+			b := wire.Berth{Machine: m.Machine.Machine, Room: m.free(), Space: m.space, Others: m.bytes + m.others, Spare: m.spare}
+			if b.Spare[cluster.ReplicationFactor] += m.freeing; int(cell) < len(m.lodged) {
 				b.Others -= m.lodged[cell]
 			}
 			if list = append(list, b); !all && !g.onDemand {
@@ -57,11 +57,36 @@ func (n *neighbours) takeBerths(t *wire.Tidings) {
 			m.cond = cond
 			p.markStale(&m.holds)
 		}
+		m.spareAtHome = b.Spare
 		if m.heardAt, m.reported, m.room, m.space, m.others = p.now, true, b.Room, b.Space, b.Others; m.room == 0 {
 			m.room = -1 // zero would mean no limit
 		}
 	}
 	p.fleet.survey()
+}
+
+// wants lists the room that is awaited in another cell. Its planner knows nothing of the copies that are on their way, so those count too.
+func (f *fleet) wants(cell cluster.CellID) (list []wire.Shortage) {
+	for _, m := range f.guests {
+		if m.Cell == cell && m.wanted > 0 {
+			first, all := m.wantedFirst+m.queued(0).bytes, m.wanted+m.queued(cluster.ReplicationFactor).bytes
+			list = append(list, wire.Shortage{Node: m.ID, Bytes: first, First: true}, wire.Shortage{Node: m.ID, Bytes: all - first})
+		}
+	}
+	return list
+}
+
+// takeWants has spare copies give way to another cell's rescues, as to this one's, until that cell's next tidings.
+func (n *neighbours) takeWants(t *wire.Tidings) {
+	list := &n.sheltered[t.Cell]
+	list.end(func(shelter) bool { return true })
+	for _, want := range t.Wants {
+		if m := n.p.fleet.byID[want.Node]; m != nil && m.listed && want.Bytes > 0 {
+			room := claim{want.Bytes, want.First}
+			m.want(room, +1)
+			*list = append(*list, shelter{on: m, claim: room, until: n.p.now + tidingsFor})
+		}
+	}
 }
 
 // groupAbroad returns the group of the guests at a site.

@@ -58,6 +58,8 @@ type machine struct {
 	// others is the bytes that it holds of shards which other cells plan, and lodged the same by cell.
 	others int64
 	lodged []int64
+	// spareAtHome is, for a guest, the spare in the books of its own cell.
+	spareAtHome [cluster.ReplicationFactor + 1]int64
 	// holdsUnknown means that since firstHeardAt it has reported a replica of a shard that no leader had.
 	firstHeardAt time.Duration
 	holdsUnknown bool

@@ -40,6 +40,10 @@ type neighbour struct {
 type neighbours struct {
 	p     *Planner
 	cells [cluster.MaxCells]neighbour
+	// TimesNear is for the node to set, before SetAtlas: the cells' running times are close enough to be made one for a rescue.
+	TimesNear bool
+	// sheltered has the room that each of them wants here.
+	sheltered [cluster.MaxCells]shelters
 	// due is the time of the next tidings, and told the count of homes in the last.
 	due  time.Duration
 	told int
@@ -77,7 +81,7 @@ func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 	t := &wire.Tidings{
 		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed,
 		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit, Doomed: p.handover.staying == 0,
-		Needy: p.handover.inNeed() || p.queue.due[rescue] > 0, Berths: p.fleet.berths(cell, n.heard(cell) && n.cells[cell].needy),
+		Needy: p.handover.inNeed() || p.queue.due[rescue] > 0, Berths: p.fleet.berths(cell, n.heard(cell) && n.cells[cell].needy), Wants: p.fleet.wants(cell),
 	}
 	for _, s := range p.shards {
 		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
@@ -160,7 +164,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	if n.rule(t.Cell, ruling); asks {
 		n.tell(t.Cell, false)
 	}
-	if from.punctual {
+	if n.takeWants(t); from.punctual {
 		n.takeBerths(t)
 	}
 	p.handover.export(t)

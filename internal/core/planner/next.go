@@ -111,7 +111,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return p.promoteFor(s, voter)
 	}
 	vacated := s.failing | spare | s.useless
-	if s.awaitsAnchor(p.now) { // it lends its pool, and stays
+	if !promotable { // an awaited anchor, or one of few sources, lends its pool and stays
 		vacated |= s.lapsed
 	}
 	opening := s.opening(vacated, false, min(s.safe, cluster.ReplicationFactor-1))

@@ -120,8 +120,8 @@ func (m *machine) sacrifice(c claim) int {
 // keptAfter returns how few safe copies a shard may be left with, if a machine is to have some room. At zero it cannot.
 func (m *machine) keptAfter(room int64) (keeps int) {
 	lacking := room - m.free() - m.freeing
-	for keeps = cluster.ReplicationFactor; keeps > 0 && lacking > m.spare[keeps]; keeps-- {
-		lacking -= m.spare[keeps]
+	for keeps = cluster.ReplicationFactor; keeps > 0 && lacking > m.spare[keeps]+m.spareAtHome[keeps]; keeps-- {
+		lacking -= m.spare[keeps] + m.spareAtHome[keeps]
 	}
 	return keeps
 }

@@ -84,10 +84,19 @@ func TestAnchorsFollowOnceTheirCellHasRoom(t *testing.T) {
 }
 
 // Its leader and its planner are in the added cell, and hear of the notices only as those of guests.
-func TestAShardOutlivesTheNoticesOfItsGuests(t *testing.T) {
+func TestAShardOutlivesTheNoticesOfItsGuests(t *testing.T) { outliveGuests(t, true) }
+
+// Tidings would tell the planner of the notices too.
+func TestAShardOutlivesItsGuestsWithoutTidings(t *testing.T) { outliveGuests(t, false) }
+
+func outliveGuests(t *testing.T, tidings bool) {
 	inGrowingFleet(t, 0, scripted, func(s *stage) {
 		s.addCell(0)
 		shard := s.awaitArrival()
+		release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return !tidings && slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, is := c.(*wire.Tidings); return is })
+		})
+		defer release(false)
 		doomed := slices.DeleteFunc(s.voters(shard), func(m *machine) bool { return m.node.Self().Cell == 1 })[:3]
 		s.setup.replaceTime = 5 * time.Second
 		s.takeWithNotice(30*time.Second, doomed...)

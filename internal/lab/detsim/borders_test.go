@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -79,13 +80,15 @@ func TestFoundedCellsRescueEachOther(t *testing.T) {
 func TestADoomedCellHandsOverAtThePaceOfTheLinks(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	inFleet(t, 1, 6, 1, 600, func(w *world) {
+	inFleet(t, 1, 6, 1, 400, func(w *world) {
 		w.setup.onDemand, w.setup.copyTime, w.setup.checkpointBytes = 0, 20*time.Millisecond, 1<<20
 		w.foundAndSettle()
 		w.setup.profile = scripted
 		s := &stage{world: w}
 		s.beginCell(t, 0, 1, 2)
-		s.mustOutlive(w.inCell(0))
+		s.takeWithNotice(shortNotice, w.inCell(0)...)
+		w.pass(8 * time.Second)
+		s.mustHaveLeft()
 	})
 }
 
@@ -101,12 +104,17 @@ func TestCopiesAreSalvagedToAnotherCell(t *testing.T) {
 			s.announce(m, shortNotice)
 		}
 		s.pass(shortNotice - spareTime)
-		for _, shard := range s.shards() {
-			if !slices.ContainsFunc(s.inCell(1), func(m *machine) bool { return m.image.States[shard] != nil }) {
-				fail(lostNeedlessly, "shard %d is only on doomed machines", shard)
-			}
-		}
+		s.mustHaveLeft()
 	})
+}
+
+// mustHaveLeft requires the second cell's disks to have every shard.
+func (s *stage) mustHaveLeft() {
+	for _, shard := range s.shards() {
+		if !slices.ContainsFunc(s.inCell(1), func(m *machine) bool { return m.image.States[shard] != nil }) {
+			fail(lostNeedlessly, "shard %d is only on doomed machines", shard)
+		}
+	}
 }
 
 func (s *stage) anchored() (n int) {
@@ -168,4 +176,71 @@ func TestARepairKeepsTheZonesByAnotherCell(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each machine has room for one more shard, and must take two.
+func TestSpareCopiesGiveWayToAnotherCell(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 12, 2, 8, func(w *world) {
+		w.setup.onDemand, w.setup.clients, w.setup.copyTime, w.setup.standbys = 0, 0, 100*time.Millisecond, true
+		w.foundAndSettle()
+		w.setup.profile = siege
+		w.startTraffic()
+		w.loadBallast()
+		w.order(w.plannerOf(0), &wire.SetGrowth{Growth: cluster.Growth{CellMachines: 100}})
+		w.pass(7 * time.Second)
+		w.limitMachines(0, 0.8)
+		(&stage{world: w}).mustOutlive(w.inCell(0))
+	})
+}
+
+// Two voters stay, and the only other machine that does is in the pool of the doomed standby.
+func TestADoomedStandbyLendsItsPool(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 6, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.standbys = 0, true
+		w.foundAndSettle()
+		w.setup.profile = scripted
+		s, voters := &stage{world: w}, w.voters(0)
+		standby := w.machinesWhere(func(m *machine) bool { return !slices.Contains(voters, m) })[0]
+		w.after(time.Second, func() { s.spare(standby) })
+		s.mustOutlive(append(voters[2:], standby))
+	})
+}
+
+// Most or all of one cell goes, and some of the other. The bound knows no border, and judges what is lost or parked.
+func TestSiegesAcrossCells(t *testing.T) {
+	for seed := range seeds(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			founded := 1 + int(seed%3)/2
+			inFleet(t, seed, 6*founded, founded, 12, func(w *world) {
+				w.setup.onDemand, w.setup.clients, w.setup.thinkTime, w.setup.copyTime = 0, 2, 4*time.Second, 100*time.Millisecond
+				w.setup.standbys = w.chance(0.5)
+				w.foundAndSettle()
+				w.setup.profile = siege
+				w.startTraffic()
+				w.loadBallast()
+				if founded == 1 {
+					(&stage{world: w}).beginCell(t, w.rand.Perm(6)[:1+w.rand.IntN(6)]...)
+				} else {
+					w.order(w.plannerOf(0), &wire.SetGrowth{Growth: cluster.Growth{CellMachines: 100}})
+				}
+				w.pass(pick(w, 7*time.Second, time.Minute))
+				besiegeTwoCells(&siegeScript{world: w, hints: pick(w, 0, 0, 0.5, 1), delay: time.Hour})
+			})
+		})
+	}
+}
+
+func besiegeTwoCells(s *siegeScript) {
+	s.begin(s.linkFor(s.between(50*time.Millisecond, 600*time.Millisecond)), pick(s.world, 0, 0, 0.7))
+	s.rescue.watching = true
+	struck := cluster.CellID(s.rand.IntN(4) / 3)
+	for _, m := range s.inAnyCell() {
+		if s.chance(map[bool]float64{true: 0.85, false: 0.15}[m.node.Self().Cell == struck]) {
+			s.take([]*machine{m}, pick(s.world, shortNotice, shortNotice, shortNotice, 3*shortNotice))
+		}
+	}
+	s.pass(3*shortNotice + time.Second)
 }

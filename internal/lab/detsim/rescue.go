@@ -130,9 +130,17 @@ func (w *world) holders(shard cluster.ShardID) []*machine {
 	})
 }
 
+// inAnyCell returns the running machines, also of a cell that is still gathering them.
+func (w *world) inAnyCell() (machines []*machine) {
+	for cell := range w.atlasWide(func(a cluster.Atlas) int { return len(a) }) {
+		machines = append(machines, w.inCell(cell)...)
+	}
+	return machines
+}
+
 func (w *world) outlook() *outlook {
 	o, sites := &outlook{now: w.now, copyTime: w.setup.copyTime}, map[*machine]*site{}
-	for _, m := range w.inCell(0) {
+	for _, m := range w.inAnyCell() {
 		sites[m] = &site{pool: m.facts.Pool, end: never, rate: m.facts.LinkRate, space: m.space}
 		if slices.Contains(w.rescue.deadlines, m.deadline) { // a distant one is not due in this run
 			sites[m].end = m.deadline
@@ -154,7 +162,7 @@ func (w *world) outlook() *outlook {
 func (w *world) describeOutlook() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "At %v the bound found a way, from these facts:\n", w.now)
-	for _, m := range w.inCell(0) {
+	for _, m := range w.inAnyCell() {
 		held := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return !slices.Contains(w.holders(shard), m) })
 		fmt.Fprintf(&b, "  %-4s %-6s deadline %v, hinted %t, link %d, disk %d of %d, shards %v\n",
 			m.name, m.facts.Pool, m.deadline, m.hinted, m.facts.LinkRate, m.image.size(), m.space, held)
