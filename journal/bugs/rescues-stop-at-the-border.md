@@ -21,6 +21,7 @@ A doomed node whose leaderless replicas have no heir draws machines of other cel
 **What else was weighed.** Founded cells could always deal with each other. But those whose running times have parted would then have their lifetimes cut, and every `recover` would need all cells.
 
 **Cost.** Each tidings has a machine's record for each pool and each on-demand machine, and for every machine while the receiver has rescues. Once founded cells have helped each other, they are recovered together.
+After a power loss, a founded cell with growth on elects only once it has heard another cell, since its disks may be from before that.
 Gateways look for a lost shard in every cell, also among founded ones.
 
 **What the bound then found.** Sieges across two cells failed in 16 seeds of 150. In 13, spare copies gave way only to their own cell's rescues, so tidings now carry the room that is wanted.

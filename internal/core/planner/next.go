@@ -111,12 +111,16 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return p.promoteFor(s, voter)
 	}
 	vacated := s.failing | spare | s.useless
-	if !promotable { // an awaited anchor, or one of few sources, lends its pool and stays
+	if s.awaitsAnchor(p.now) { // it lends its pool, and stays
 		vacated |= s.lapsed
 	}
 	opening := s.opening(vacated, false, min(s.safe, cluster.ReplicationFactor-1))
 	opening.abroad = true
 	to := p.destination(s, &opening)
+	if to == nil && s.lapsed&^vacated != 0 { // one of few sources gives way too, if its pool is the only place
+		opening.vacated, spare = vacated|s.lapsed, s.lapsed
+		to = p.destination(s, &opening)
+	}
 	if to != nil && s.unreached != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening) {
 		to = p.bestDestination(s, &opening, nil) // another try at an unreached machine beats waiting
 	}

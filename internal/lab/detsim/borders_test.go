@@ -77,6 +77,27 @@ func TestFoundedCellsRescueEachOther(t *testing.T) {
 	})
 }
 
+// The disks are from before any shard had left its cell.
+func TestOldDisksOfAFoundedCellReviveNoShard(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 12, 2, 4, func(w *world) {
+		w.setup.onDemand, w.setup.profile, w.setup.copyTime = 0, scripted, 100*time.Millisecond
+		w.foundAndSettle()
+		w.startTraffic()
+		w.order(w.plannerOf(0), &wire.SetGrowth{Growth: cluster.Growth{CellMachines: 100}})
+		k := w.traffic.keys[slices.IndexFunc(w.traffic.keys, func(k *key) bool { return w.cellOf(k.shard) == 0 })]
+		s := &stage{world: w, key: k, shard: k.shard, near: w.gateways[0], far: w.gateways[1]}
+		s.rest()
+		w.pass(15 * time.Second)
+		s.restoreDrained(snapshot(w.inCell(0)), cellRestored)
+		w.traffic.stopped = true
+		w.awaitAnswers()
+		if w.checkHistory(); w.reached[cellRestored] == 0 {
+			t.Error("the cell was not drained and restored")
+		}
+	})
+}
+
 func TestADoomedCellHandsOverAtThePaceOfTheLinks(t *testing.T) {
 	costly(t)
 	t.Parallel()
@@ -178,24 +199,32 @@ func TestARepairKeepsTheZonesByAnotherCell(t *testing.T) {
 	})
 }
 
-// Each machine has room for one more shard, and must take two.
+// No machine has room for one more shard.
 func TestSpareCopiesGiveWayToAnotherCell(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 1, 12, 2, 8, func(w *world) {
-		w.setup.onDemand, w.setup.clients, w.setup.copyTime, w.setup.standbys = 0, 0, 100*time.Millisecond, true
+	inFleet(t, 1, 10, 2, 8, func(w *world) {
+		w.setup.onDemand, w.setup.clients, w.setup.copyTime, w.setup.pools = 0, 0, 100*time.Millisecond, 5
 		w.foundAndSettle()
 		w.setup.profile = siege
 		w.startTraffic()
 		w.loadBallast()
 		w.order(w.plannerOf(0), &wire.SetGrowth{Growth: cluster.Growth{CellMachines: 100}})
 		w.pass(7 * time.Second)
-		w.limitMachines(0, 0.8)
-		(&stage{world: w}).mustOutlive(w.inCell(0))
+		for _, m := range w.inCell(1) {
+			m.facts.Capacity = m.image.size() + shardBytes*9/10
+			w.kill(m)
+			w.boot(m)
+		}
+		w.pass(10 * time.Second)
+		s := &stage{world: w}
+		s.takeWithNotice(shortNotice, w.inCell(0)...)
+		w.pass(shortNotice - spareTime)
+		s.mustHaveLeft()
 	})
 }
 
 // Two voters stay, and the only other machine that does is in the pool of the doomed standby.
-func TestADoomedStandbyLendsItsPool(t *testing.T) {
+func TestADoomedStandbyGivesUpItsPool(t *testing.T) {
 	t.Parallel()
 	inFleet(t, 1, 6, 1, 1, func(w *world) {
 		w.setup.onDemand, w.setup.standbys = 0, true
@@ -203,6 +232,9 @@ func TestADoomedStandbyLendsItsPool(t *testing.T) {
 		w.setup.profile = scripted
 		s, voters := &stage{world: w}, w.voters(0)
 		standby := w.machinesWhere(func(m *machine) bool { return !slices.Contains(voters, m) })[0]
+		for _, m := range voters[:2] { // so that the planner hears all notices at once
+			w.after(50*time.Millisecond, m.process.pause(false))
+		}
 		w.after(time.Second, func() { s.spare(standby) })
 		s.mustOutlive(append(voters[2:], standby))
 	})
