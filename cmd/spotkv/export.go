@@ -10,7 +10,7 @@ import (
 
 type exportCommand struct {
 	To  string      `required:"" placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
-	For rdb.Dialect `default:"valkey" enum:"valkey,redis" help:"What will load the file: valkey or redis. It matters only if fields of hashes expire."`
+	For rdb.Dialect `default:"valkey" enum:"valkey,redis" help:"What will load the file: valkey or redis. It matters only if fields of hashes expire, and for rare streams."`
 	copyFlags
 	s3Flags
 	transferFlags `set:"patience_help=one shard"`

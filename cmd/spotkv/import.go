@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,7 +19,8 @@ type importCommand struct {
 	From            []string `sep:"none" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey, on this machine. For a cluster, name the file of every shard."`
 	More            []string `arg:"" optional:"" name:"file" help:"More files, so that --from move-*.rdb works."`
 	SkipUnsupported bool     `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
-	Partial         bool     `help:"Import files that are of only some shards of a cluster."`
+	Keys            *int64   `placeholder:"N" help:"How many keys the source has, on all its masters and in all databases, counted just after the files were taken. Files with fewer are refused. Those of a cluster need it."`
+	Partial         bool     `help:"Import files that may lack keys, such as those of only some shards of a cluster."`
 	followFlags
 	loadFlags
 	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard or a live source'"`
@@ -32,6 +34,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return c.runLive(ctx)
 	} else if len(c.From) == 0 {
 		return errors.New("--from or --follow is required")
+	}
+	if c.Keys != nil && *c.Keys < 0 {
+		return errors.New("--keys must not be negative")
 	}
 	c.Parallel = new(given(c.Parallel, 64)) // a file's keys are in no order, so each shard has only a few at a time
 	var target backup.Cluster
@@ -59,8 +64,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	if file.Incomplete != nil && !c.Partial {
-		return fmt.Errorf("%w\nNothing was changed. Name the file of every shard, or to import only these, pass --partial", file.Incomplete)
+	if err := file.CheckWhole(c.Keys); err != nil && !c.Partial {
+		return fmt.Errorf("%w\nNothing was changed. Take a file of every shard while none is resharded, and pass the source's number of keys as --keys. To import only these, pass --partial", err)
+	}
+	if at := file.Oldest(); !at.IsZero() {
+		fmt.Printf("The data is as of %s, %s.\n", at.UTC().Format(time.RFC3339), humanize.Time(at))
 	}
 	sound := "The file is undamaged"
 	if len(paths) > 1 {

@@ -9,3 +9,4 @@
 | `TestACutOverNeverOpensAHalfMadeCopy` | It decides by a turn, and calls `CutOver`, since `takeOver` is gone | The same errors and replies are required |
 | `fakeMaster` | It serves several connections at once, has an empty keyspace, and a `min-replicas-max-lag` | A resumed cut-over now asks for those. No assertion changed |
 | The plant "a gateway may end a follow", and calls of `shut` | A longer text to match, and parts in place of their number | The same edit and assertions |
+| `import_beside_a_resharding.py` | The import must first refuse for want of `--keys`, and is then given the source's count | Otherwise that refusal alone would pass it. The control must now import |

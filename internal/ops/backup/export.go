@@ -53,7 +53,7 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			c.Scripts, c.Tokens, age, depths[shard] = 0, 0, max(age, w.age), c.Depth
+			c.Scripts, c.Tokens, age, depths[shard] = 0, 0, max(age, w.age, w.streams.Age), c.Depth
 			total.add(c.Contents)
 			_, err = io.Copy(file, s)
 			return c.Contents, err
@@ -65,6 +65,9 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 		}
 		if err != nil {
 			return err
+		}
+		if age == rdb.TightAge && o.Tell != nil {
+			o.Tell("A stream has a word of 16,378 or 2,097,146 bytes, so the file needs Valkey 9.1, or with --for redis Redis 8.8. Do not give it to Valkey 9.0, which would misread it.")
 		}
 		return file.Finish(age)
 	})

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
@@ -72,4 +73,45 @@ func (s *slotsUsed) check() error {
 		return nil
 	}
 	return fmt.Errorf("%w: the keys are in %d of a cluster's hash slots, but in none from %d to %d", ErrShardMissing, used, last-longest+1, last)
+}
+
+// ErrResharded means that keys were moving between a cluster's shards while their files were made.
+var ErrResharded = errors.New("the files were taken during a resharding, or after one that was given up")
+
+// slotOwners has the file in which each of a cluster's slots was last seen.
+type slotOwners [slotCount]*rdbFile
+
+func (s *slotOwners) add(file *rdbFile, key []byte) (err error) {
+	slot := command.RedisSlot(key)
+	if other := s[slot]; other != nil && other != file {
+		err = fmt.Errorf("%w: %s and %s both have keys of slot %d", ErrResharded, other.Name(), file.Name(), slot)
+	}
+	s[slot] = file
+	return err
+}
+
+// ErrUncounted means that only the source's number of keys can show whether some files hold them all.
+var ErrUncounted = errors.New("the files of shards do not show whether one is missing, or whether keys moved between them while they were taken")
+
+// CheckWhole returns an error if the files lack some of their source's keys, or may. It takes the source's number of keys, or nil.
+func (f *RDBFiles) CheckWhole(keys *int64) error {
+	switch {
+	case f.Incomplete != nil:
+		return f.Incomplete
+	case keys != nil && f.Held < *keys:
+		return fmt.Errorf("the source has %d keys, and the files only %d", *keys, f.Held)
+	case keys == nil && (len(f.files) > 1 || slices.ContainsFunc(f.files, func(file *rdbFile) bool { return file.ofCluster })):
+		return ErrUncounted
+	}
+	return nil
+}
+
+// Oldest returns when the first of the files was made, or the zero time if none tells.
+func (f *RDBFiles) Oldest() (oldest time.Time) {
+	for _, file := range f.files {
+		if at := time.Unix(file.saved, 0); file.saved > 0 && (oldest.IsZero() || at.Before(oldest)) {
+			oldest = at
+		}
+	}
+	return oldest
 }

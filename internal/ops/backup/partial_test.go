@@ -76,3 +76,52 @@ func TestCountedKeysAreNotTakenForSomeShards(t *testing.T) {
 		}
 	}
 }
+
+// markedRDB writes some keys as a cluster's server does.
+func markedRDB(t *testing.T, mark string, keys ...string) string {
+	text := "REDIS0012\xfa\x05ctime\x041000\xfe\x00"
+	for _, key := range keys {
+		text += fmt.Sprintf("%s\x00%c%s\x01v", mark, len(key), key)
+	}
+	path := filepath.Join(t.TempDir(), "dump.rdb")
+	must(t, os.WriteFile(path, append([]byte(text+"\xff"), make([]byte, 8)...), 0o600))
+	return path
+}
+
+func TestFilesOfShardsAreWholeOnlyByTheSourcesCount(t *testing.T) {
+	const valkey, redis = "\xfa\x09slot-info\x051,1,0", "\xf4\x01\x01\x00"
+	pair := []string{markedRDB(t, "", "a", "b"), markedRDB(t, "", "c")}
+	for _, c := range []struct {
+		paths []string
+		keys  *int64
+		want  string
+	}{
+		{pair[:1], nil, ""},
+		{pair[:1], new(int64(3)), "only 2"},
+		{pair, nil, "do not show"},
+		{pair, new(int64(4)), "only 3"},
+		{pair, new(int64(3)), ""},
+		{[]string{markedRDB(t, valkey, "a")}, nil, "do not show"},
+		{[]string{markedRDB(t, redis, "a")}, nil, "do not show"},
+		{[]string{markedRDB(t, valkey, "{b}1"), markedRDB(t, valkey, "{b}2")}, new(int64(2)), "slot 3300"},
+	} {
+		o := testOptions
+		o.Match = []string{"a"}
+		files, err := OpenRDB(t.Context(), c.paths, nil, o)
+		must(t, err)
+		if err := errors.Join(files.CheckWhole(c.keys), files.Close()); c.want != "" {
+			wantError(t, err, c.want)
+		} else if must(t, err); files.Keys != 1 || files.Oldest().Unix() != 1000 {
+			t.Errorf("got %d keys as of %v, want the one that matches", files.Keys, files.Oldest())
+		}
+	}
+}
+
+// A replica's base is the very snapshot that it was sent.
+func TestOpenBugARenamedBaseOfALogPassesForASnapshot(t *testing.T) {
+	files, err := OpenRDB(t.Context(), []string{markedRDB(t, "\xfa\x08aof-base\x010", "a")}, nil, testOptions)
+	if err == nil && errors.Join(files.CheckWhole(nil), files.Close()) == nil {
+		t.Skip("expected to fail: it is accepted without --keys (journal/bugs/files-with-keys-missing.md)")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}

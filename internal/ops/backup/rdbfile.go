@@ -34,8 +34,10 @@ type RDBFiles struct {
 	Skipped int64
 	// Useless has the keys that can be imported but not used, by the reason, which follows "N keys".
 	Useless map[string]Useless
-	// Incomplete is an ErrShardMissing, or nil.
+	// Incomplete is an ErrShardMissing or an ErrResharded, or nil.
 	Incomplete error
+	// Held counts all the files' keys, whether they match and fit or not.
+	Held int64
 
 	files []*rdbFile
 	size  int64
@@ -48,6 +50,9 @@ type rdbFile struct {
 	*os.File
 	start, size int64
 	checksum    *uint64 // nil until the file has been read once
+	// saved and ofCluster are the rdb.Reader's.
+	saved     int64
+	ofCluster bool
 }
 
 // OpenRDB checks all of each file, and that no two have a key in common. A key that a
@@ -128,7 +133,7 @@ func (f *rdbFile) eachKey(ctx context.Context, o *Options, visit keyVisitor) err
 		case errors.Is(err, io.EOF) && f.checksum != nil && *f.checksum != r.Checksum():
 			return fmt.Errorf("%s changed while it was being imported", f.Name())
 		case errors.Is(err, io.EOF):
-			f.checksum = new(r.Checksum())
+			f.checksum, f.saved, f.ofCluster = new(r.Checksum()), r.Saved, r.OfCluster
 			return nil
 		case errors.Is(err, rdb.ErrTruncated):
 			return fmt.Errorf("read %s: %w, or a length in it is corrupt: it ends at byte %d, in the middle of a record", f.Name(), err, f.size)
@@ -148,8 +153,18 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 	var slots slotsUsed
 	seen := &overlap{limit: cmp.Or(o.overlapKeys, overlapKeys)}
 	defer seen.close()
-	err := f.eachKey(ctx, o, func(file *rdbFile, r *rdb.Reader, key rdb.Key) error {
-		slots.add(key.Name)
+	var owners slotOwners
+	err := f.eachKey(ctx, &Options{}, func(file *rdbFile, r *rdb.Reader, key rdb.Key) error {
+		if key.What != rdb.Functions {
+			f.Held++
+			slots.add(key.Name)
+			if r.OfCluster {
+				f.Incomplete = cmp.Or(f.Incomplete, owners.add(file, key.Name))
+			}
+		}
+		if !o.matches(key.Name) {
+			return nil
+		}
 		if len(f.files) > 1 && fits(key) {
 			if err := seen.add(key); err != nil {
 				return err
@@ -180,7 +195,7 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 	if err == nil {
 		err = f.checkApart(ctx, seen, o)
 	}
-	f.Incomplete = slots.check()
+	f.Incomplete = cmp.Or(f.Incomplete, slots.check())
 	switch {
 	case err != nil:
 		return err

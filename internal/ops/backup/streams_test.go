@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -29,4 +31,25 @@ func TestAnEntryThatWasHandedBackInRedisCanBeClaimedAfterAnImport(t *testing.T) 
 		return
 	}
 	t.Skip("this needs Redis 8.8 among SPOTKV_REDIS_SERVERS")
+}
+
+func TestAnExportThatOlderServersWouldMisreadHasAVersionThatTheyRefuse(t *testing.T) {
+	for _, program := range rdbtest.Programs() {
+		newest := "VALKEY080"
+		if program != rdbtest.Valkey {
+			if newest = "REDIS0014"; rdbtest.Start(t, program, "").Version < 8.08 {
+				continue
+			}
+		}
+		for size, want := range map[int]string{16377: "REDIS0011", 16378: newest, 2097146: newest} {
+			source, value := commandtest.NewCluster(1), strings.Repeat("x", size)
+			_, err := ask(t.Context(), source, source.Map().Start(0), true, command.Words("xadd", "s", "1-1", "f", value))
+			must(t, err)
+			server := loadExport(t, source, program)
+			file, err := os.ReadFile(server.File)
+			if must(t, err); string(file[:len(want)]) != want || !strings.Contains(fmt.Sprint(server.Do("xrevrange", "s", "+", "-")), value) {
+				t.Errorf("%s with %d bytes: got %.9s, want %s and the value", program, size, file, want)
+			}
+		}
+	}
 }

@@ -73,6 +73,8 @@ const (
 	streamVersion = 11
 	// The first versions in which fields expire. Valkey's own start at valkeyVersion.
 	redisVersion, valkeyVersion = 12, 80
+	// tightVersion is that of Redis 8.8, the first that was seen to read a stream of TightAge.
+	tightVersion = 14
 	// The last versions that are known. A later file is read for as long as it has nothing new.
 	newestRedisVersion, newestValkeyVersion = 17, 81
 	knownServers                            = "Redis 6 to 8.12 (RDB versions 9 to 17) and Valkey 7 to 9.2 (11, 80 and 81), but for bitmaps, rate limiters and path hashes"

@@ -14,6 +14,11 @@ const readBufferBytes = 1 << 20
 // Reader goes through a file's keys.
 type Reader struct {
 	decoder
+	// Saved is when the file was made, in seconds since 1970. OfCluster means that it says that it is one shard of a cluster.
+	// Both are zero unless it has told, which it does before its first key.
+	Saved     int64
+	OfCluster bool
+
 	size    int64
 	version int
 	db      uint64
@@ -103,15 +108,21 @@ func (r *Reader) undamaged() bool {
 	return r.version > newestValkeyVersion || (r.dialect == Redis && r.version > newestRedisVersion)
 }
 
+// Functions is the What of a Key that stands for no key.
+const Functions = "a library of functions"
+
 // ErrLogBase means that a file is only the first part of an append-only log.
 var ErrLogBase = errors.New("it is the base of a log of commands (AOF), and lacks every write since that log was last rewritten: " +
 	"take a snapshot with redis-cli --rdb, or start a server on the whole log and run SAVE")
 
-// setting refuses the first part of a log of commands, which is an RDB file but for this.
+// setting notes where a file is from. It refuses the first part of a log of commands, which is an RDB file but for this.
 func (r *Reader) setting(name, value string) {
 	if (name == "aof-base" || name == "aof-preamble") && value != "0" {
 		r.fail(ErrLogBase)
+	} else if name == "ctime" {
+		r.Saved, _ = strconv.ParseInt(value, 10, 64)
 	}
+	r.OfCluster = r.OfCluster || name == "slot-info"
 }
 
 func (r *Reader) nextKey() (Key, error) {
@@ -137,12 +148,13 @@ func (r *Reader) nextKey() (Key, error) {
 		case opResize:
 			r.skipLengths(2)
 		case opSlotInfo:
+			r.OfCluster = true
 			r.skipLengths(3)
 		case opModuleAux:
 			r.skipModule()
 		case opFunction:
 			firstLine, _, _ := bytes.Cut(r.string(), []byte("\n"))
-			return Key{Name: firstLine, Type: Foreign, What: "a library of functions"}, r.err
+			return Key{Name: firstLine, Type: Foreign, What: Functions}, r.err
 		case opNoEviction: // which holds for every key here
 		case opTemplate:
 			r.readTemplate()

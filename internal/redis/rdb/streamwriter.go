@@ -12,6 +12,9 @@ import (
 // StreamWriter appends the items of streams, one stream after another, in the encoding of Redis 7.2 and Valkey.
 // It holds entries back until their node is whole.
 type StreamWriter struct {
+	// Age is TightAge once it has packed such an item.
+	Age Age
+
 	// left counts the entries, or a group's pending entries, that are yet to come.
 	left, perNode, consumers int
 	// first and length are of the entries so far.
@@ -110,6 +113,9 @@ func (w *StreamWriter) appendNode(dst []byte) []byte {
 	dst = appendLength(w.base.appendRaw(appendLength(dst, streamIDLen)), uint64(size))
 	dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(dst, uint32(size)), uint16(min(start.items+w.packed.items, manyItems)))
 	dst = append(append(append(dst, start.bytes...), w.packed.bytes...), endMark)
+	if start.tight || w.packed.tight {
+		w.Age = TightAge
+	}
 	w.entries, w.packed = 0, packer{bytes: w.packed.bytes[:0]}
 	return dst
 }
@@ -118,6 +124,7 @@ func (w *StreamWriter) appendNode(dst []byte) []byte {
 type packer struct {
 	bytes []byte
 	items int
+	tight bool
 }
 
 func (p *packer) numbers(all ...int64) {
@@ -152,6 +159,7 @@ func (p *packer) text(b []byte) {
 // end appends the size of the item that began at an offset, as listpackItem describes it.
 func (p *packer) end(start int) {
 	size := len(p.bytes) - start
+	p.tight = p.tight || size == 1<<14-1 || size == 1<<21-1
 	for i, more := (bits.Len(uint(size))-1)/7, byte(0); i >= 0; i, more = i-1, 0x80 {
 		p.bytes = append(p.bytes, more|byte(size>>(7*i))&0x7f)
 	}

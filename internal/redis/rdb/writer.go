@@ -86,7 +86,11 @@ type Writer struct {
 // Age orders the types by how new a server must be to read them.
 type Age int
 
-const commonAge, streamAge, timedHashAge, ages Age = 0, 1, 2, 3
+const commonAge, streamAge, timedHashAge, ages Age = 0, 1, 2, 4
+
+// TightAge is that of a stream with an item whose size has all its bits set, in two bytes or more. Servers before Valkey 9.1, and Redis 7,
+// give that size one byte more, and misread the item. No packing suits both kinds.
+const TightAge Age = 3
 
 // Age returns the type's.
 func (t Type) Age() Age { return [Foreign + 1]Age{Stream: streamAge, TimedHash: timedHashAge}[t] }
@@ -94,8 +98,8 @@ func (t Type) Age() Age { return [Foreign + 1]Age{Stream: streamAge, TimedHash: 
 // NewWriter starts a file.
 func NewWriter(file io.WriterAt, d Dialect) *Writer {
 	w := &Writer{file: file, offset: headerLen}
-	for age, version := range [ages]int{commonAge: commonVersion, streamAge: streamVersion, timedHashAge: redisVersion} {
-		if w.headers[age] = fmt.Appendf(nil, "REDIS%04d", version); d == Valkey && version == redisVersion {
+	for age, version := range [ages]int{commonAge: commonVersion, streamAge: streamVersion, timedHashAge: redisVersion, TightAge: tightVersion} {
+		if w.headers[age] = fmt.Appendf(nil, "REDIS%04d", version); d == Valkey && version >= redisVersion {
 			w.headers[age] = fmt.Appendf(nil, "VALKEY%03d", valkeyVersion)
 		}
 		w.sums[age] = checksum(0, w.headers[age])
