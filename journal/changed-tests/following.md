@@ -10,3 +10,4 @@
 | `fakeMaster` | It serves several connections at once, has an empty keyspace, and a `min-replicas-max-lag` | A resumed cut-over now asks for those. No assertion changed |
 | The plant "a gateway may end a follow", and calls of `shut` | A longer text to match, and parts in place of their number | The same edit and assertions |
 | `import_beside_a_resharding.py` | The import must first refuse for want of `--keys`, and is then given the source's count | Otherwise that refusal alone would pass it. The control must now import |
+| `import_wrong_values.py`, `shared` | It passes `--keys 0` | So only the shared key can be the reason for a refusal, as before |

@@ -311,3 +311,22 @@ func TestNoCutOverBesideAMigrationOfWholeSlots(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenBugASourceWithoutAFileOfSettingsTakesWritesAfterARestart(t *testing.T) {
+	t.Parallel()
+	b, source := newBench(t, 1), startValkey(t)
+	source.kill()
+	source.args = []string{rdbtest.Valkey, "--bind", source.host, "--port", livePort, "--protected-mode", "no", "--repl-diskless-sync-delay", "0"}
+	source.start()
+	b.follow(named(source))
+	o, err := CutOver(t.Context(), named(source), b.Target, false)
+	if must(t, err); len(o.Fleeting) != 1 {
+		t.Fatalf("got %v, want the source to be named", o.Fleeting)
+	}
+	source.kill()
+	source.start()
+	if _, err := source.try("set late 1"); err == nil {
+		t.Skip("expected to fail: both sides take writes (journal/bugs/fence-and-lifting-cross.md)")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
@@ -69,4 +70,16 @@ func TestAShardThatIsRecreatedDuringAFollow(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOpenBugARecreatedShardTakesWritesUntilItsFollowerNotices(t *testing.T) {
+	b := newBench(t, 2)
+	c := &forgetful{Cluster: b.shards, empty: commandtest.NewCluster(2), shard: b.Map().ShardOf(cluster.Hash([]byte("n")))}
+	b.Cluster = c
+	b.start()
+	c.recreated.Store(true)
+	if _, err := b.ask(t.Context(), cluster.Point(cluster.Hash([]byte("n"))), true, command.Words("incr", "n")); err == nil {
+		t.Skip("expected to fail: a client's write was confirmed (journal/bugs/follow-across-a-recovery.md)")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
 }
