@@ -343,7 +343,7 @@ func TestRecover(t *testing.T) {
 	c := startCluster(t, "--replace-after", "5s")
 	shardOf := c.shardOfTag()
 	lost := c.ids(threePools...)
-	if out, err := c.operate("recover", lost[0], "--accept-data-loss"); err == nil {
+	if out, err := c.operate("recover", lost[0], "--lost-are-off", "--accept-data-loss"); err == nil {
 		t.Errorf("recover gave up a machine that answers: %s", out)
 	}
 	c.reclaim("0s", threePools...)
@@ -352,13 +352,13 @@ func TestRecover(t *testing.T) {
 	if out, err := c.operate(append(cmd("recover", "--dry-run", "--accept-data-loss"), lost...)...); err != nil {
 		t.Errorf("dry run: %v: %s", err, out)
 	}
-	if out, err := c.operate(append(cmd("recover"), lost...)...); err == nil {
+	if out, err := c.operate(append(cmd("recover", "--lost-are-off"), lost...)...); err == nil {
 		t.Errorf("recover went on without --accept-data-loss: %s", out)
 	}
 	if n := c.status(); stuck == 0 || n.Unavailable != stuck {
 		t.Errorf("%d shards were unavailable, and before any recovery: %+v", stuck, n)
 	}
-	out, err := c.operate(append(cmd("recover", "--accept-data-loss"), lost...)...)
+	out, err := c.operate(append(cmd("recover", "--lost-are-off", "--accept-data-loss"), lost...)...)
 	if err != nil {
 		t.Fatalf("recover: %v: %s", err, out)
 	}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """As fenced_voter_vouches.py, but the node that the first recovery fences runs throughout, and is only cut off until the other is lost.
 
-Right: the second `recover` does not say that no saved write is missing. It cannot know what the first one's shard went on to save,
+Right: the first `recover` needs the operator's false word that the node is off. The second does not say that no saved write is missing. It cannot know what the first one's shard went on to save,
 so it warns, or states its premise.
 Control: the first recovery is left out, so it may say so.
 """
@@ -31,7 +31,8 @@ def story():
     sim.sever([cut], rest)
     time.sleep(6)
     if not CONTROL:
-        need("Done." in recover(kept).stdout, "the first recovery failed")
+        expect("nothing shows that the lost machines are off" in recover(kept).stderr, "recover gave up a running machine without a fence or the operator's word")
+        need("Done." in recover(kept, "--lost-are-off").stdout, "the first recovery failed")
     need(sim.command("reclaim", "--machine", kept["id"], "--notice", "0s").returncode == 0, "reclaim failed")
     plan = recover(cut, "--dry-run").stdout
     need("Rebuild" in plan, "there is no plan")

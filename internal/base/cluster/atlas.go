@@ -13,6 +13,8 @@ type CellSummary struct {
 	// Contacts are all of its machines, so that any one survivor leads to it. The
 	// first few are the planner and a spread over the pools.
 	Contacts []Contact `json:"contacts"`
+	// Nameplates are those of the Contacts, so that a recovery can switch off a whole cell. They need Format7.
+	Nameplates []Nameplate `json:"nameplates,omitempty"`
 	// Pools counts its machines that are staying, by pool.
 	Pools map[PoolID]int `json:"pools"`
 	// Leaderless means that no shard's leader has reported to the row's author.
@@ -40,6 +42,24 @@ type CellSummary struct {
 	// Shards counts the cell's, and Apart means that its running time is not every other cell's. Both are set only once there is Growth.
 	Shards int  `json:"shards,omitempty"`
 	Apart  bool `json:"apart,omitempty"`
+}
+
+// Nameplate is how a machine is known to its provider.
+type Nameplate struct {
+	_    struct{} `cbor:",toarray"`
+	ID   NodeID
+	Name string
+	Pool PoolID
+	Zone ZoneID
+}
+
+// Machine returns all that the row knows of a contact. Without a nameplate, it is called by its address.
+func (s *CellSummary) Machine(c Contact) Machine {
+	m := Machine{ID: c.ID, Addr: c.Addr, Name: c.Addr, Cell: s.Cell}
+	if at := slices.IndexFunc(s.Nameplates, func(p Nameplate) bool { return p.ID == c.ID }); at >= 0 {
+		m.Name, m.Pool, m.Zone = s.Nameplates[at].Name, s.Nameplates[at].Pool, s.Nameplates[at].Zone
+	}
+	return m
 }
 
 // Merge returns the later of two rows of a cell, with what only an operator or an upgrade can change taken from
@@ -94,7 +114,7 @@ func (s *CellSummary) ShortOfPools() bool { return len(s.Pools) < ReplicationFac
 
 // Brief returns the row with only its first contacts.
 func (s CellSummary) Brief() CellSummary {
-	s.Contacts = s.Contacts[:min(len(s.Contacts), BriefContacts)]
+	s.Contacts, s.Nameplates = s.Contacts[:min(len(s.Contacts), BriefContacts)], nil
 	return s
 }
 

@@ -90,7 +90,7 @@ func (n *Node) describe() *wire.Description {
 	if n.cells.atlas[d.Self.Cell].Leaderless || n.host.Empty() {
 		// They may hold the cell's shards, so a recovery must ask them, and fence them.
 		for _, c := range n.cells.strangers() {
-			d.Machines = append(d.Machines, cluster.Machine{ID: c.ID, Addr: c.Addr, Name: c.Addr, Cell: d.Self.Cell})
+			d.Machines = append(d.Machines, n.cells.atlas[d.Self.Cell].Machine(c))
 			d.Silent = append(d.Silent, c.ID)
 		}
 	}

@@ -25,6 +25,10 @@ type fleet struct {
 	dead     []cluster.NodeID
 	twins    map[cluster.NodeID]string
 	replicas int
+	// uncounted gives the machines replicas, whatever the planners say.
+	uncounted bool
+	// added lists the second cell, whatever the spec says.
+	added    bool
 	commands []string
 }
 
@@ -86,6 +90,9 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		}
 		return page
 	case *wire.Inspect:
+		if f.replicas == 0 && !f.uncounted {
+			return &wire.Inspection{}
+		}
 		return &wire.Inspection{Twin: f.twins[self.ID], Replicas: []wire.ReplicaFacts{
 			{Replica: cluster.ReplicaID(self.ID), LastIndex: uint64(self.ID), Config: voters(5)},
 			{Shard: 1, HasLeader: true},
@@ -105,7 +112,10 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		f.commands = append(f.commands, self.Name+" rebuilds")
 		return &wire.Done{Shard: q.Replica.Shard}
 	}
-	return &wire.Description{Spec: f.spec, Self: *self, Planner: planner, Machines: cell, Atlas: atlas[:min(f.spec.Cells, 2)]}
+	if !f.added {
+		atlas = atlas[:min(f.spec.Cells, 2)]
+	}
+	return &wire.Description{Spec: f.spec, Self: *self, Planner: planner, Machines: cell, Atlas: atlas}
 }
 
 func (f *fleet) change(edit func()) {
@@ -228,13 +238,13 @@ func TestRecover(t *testing.T) {
 		commands []string
 	}{
 		"nobody named":     {RecoverOptions{}, "name the lost", nil},
-		"unknown name":     {RecoverOptions{Lost: []string{"m9"}}, "no machine", nil},
-		"one answers":      {RecoverOptions{Lost: []string{"m2", "m3", "m4", "m5"}, AcceptDataLoss: true}, `"m2" answers`, nil},
-		"one is left out":  {RecoverOptions{Lost: lost[:2], AcceptDataLoss: true}, "newer copies: m5", nil},
-		"without the flag": {RecoverOptions{Lost: lost}, "--accept-data-loss", nil},
-		"dry run":          {RecoverOptions{Lost: lost, AcceptDataLoss: true, DryRun: true}, "", nil},
-		"by name":          {RecoverOptions{Lost: lost, AcceptDataLoss: true}, "", done},
-		"all silent":       {RecoverOptions{AllSilent: true, AcceptDataLoss: true}, "", done},
+		"unknown name":     {RecoverOptions{AreOff: true, Lost: []string{"m9"}}, "no machine", nil},
+		"one answers":      {RecoverOptions{AreOff: true, Lost: []string{"m2", "m3", "m4", "m5"}, AcceptDataLoss: true}, `"m2" answers`, nil},
+		"one is left out":  {RecoverOptions{AreOff: true, Lost: lost[:2], AcceptDataLoss: true}, "newer copies: m5", nil},
+		"without the flag": {RecoverOptions{AreOff: true, Lost: lost}, "--accept-data-loss", nil},
+		"dry run":          {RecoverOptions{AreOff: true, Lost: lost, AcceptDataLoss: true, DryRun: true}, "", nil},
+		"by name":          {RecoverOptions{AreOff: true, Lost: lost, AcceptDataLoss: true}, "", done},
+		"all silent":       {RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true}, "", done},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, twoCells, 3, 4, 5)
@@ -256,7 +266,7 @@ func TestRecover(t *testing.T) {
 
 func TestRecoverGoesOnPastADeadCell(t *testing.T) {
 	f := newFleet(t, twoCells, 3, 4, 5, 6, 7)
-	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true})
+	_, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true})
 	wantError(t, err, "no machine of cell 1 answers")
 	f.change(func() {
 		if !slices.Contains(f.commands, "m2 rebuilds") {

@@ -15,12 +15,20 @@ import (
 type census struct {
 	cell             cluster.CellID
 	answering, quiet []cluster.Machine
+	// vacant is cluster.CellSummary.Vacant, by the latest row.
+	vacant bool
 }
 
 // takeCensus asks every machine directly, since a planner may be among the lost.
 func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	asked, answered := map[cluster.Contact]bool{}, map[cluster.NodeID]bool{}
+	rows := map[cluster.CellID]cluster.CellSummary{}
 	learn := func(d *wire.Description) {
+		for _, row := range d.Atlas {
+			if row.Stamp >= rows[row.Cell].Stamp {
+				rows[row.Cell] = row
+			}
+		}
 		for len(v.cells) < len(d.Atlas) { // a seed that was away may not know that a cell has taken shards
 			v.cells = append(v.cells, cellView{machines: map[cluster.NodeID]cluster.Machine{}})
 		}
@@ -58,7 +66,7 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	cells := make([]census, len(v.cells))
 	for i := range cells {
 		cell := &cells[i]
-		cell.cell = cluster.CellID(i)
+		cell.cell, cell.vacant = cluster.CellID(i), rows[cluster.CellID(i)].Vacant
 		// Newcomers to a cell that lost every machine know those only from the atlas.
 		for _, contact := range v.cells[i].contacts {
 			if _, known := v.cells[i].machines[contact.ID]; !known && !answered[contact.ID] {
@@ -74,6 +82,22 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 		}
 	}
 	return cells, nil
+}
+
+// unseenAmong returns the cells that have machines in this census, of which none answers. Only a machine of such a cell
+// could name them all, or tell that they still run.
+func (c *census) unseenAmong(cells []census) (unseen []cluster.CellID) {
+	for _, other := range cells {
+		if len(other.answering) == 0 && !other.vacant && slices.ContainsFunc(c.quiet, func(m cluster.Machine) bool { return m.Cell == other.cell && !m.Fenced }) {
+			unseen = append(unseen, other.cell)
+		}
+	}
+	return unseen
+}
+
+func errUnseen(cell cluster.CellID) error {
+	return fmt.Errorf("no machine of cell %d answers, so nothing shows what has become of its shards: "+
+		"reach one or bring it back, or start new nodes, which join that cell, and run this again", cell)
 }
 
 func (c *census) contacts() []cluster.Contact {

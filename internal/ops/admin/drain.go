@@ -179,11 +179,17 @@ func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 	if cell := status.Cells[m.Cell]; cell.Shards.Total == 0 && len(status.Cells) > int(status.Spec.Cells) && !cell.Vacant && !slices.ContainsFunc(status.Machines, stays) {
 		return false // its cell has yet to tell the others that it is empty
 	}
-	if shards := status.Cells[m.Cell].Shards; shards.Unavailable+shards.Parked == 0 {
-		return true
-	}
-	// The planner cannot count the replicas of shards that it has not heard from, nor
-	// the removed ones that are kept for a shard which takes no writes.
+	// A planner cannot count the replicas of shards that it has not heard from, which any of another cell
+	// may be, nor the removed ones that are kept for a shard which takes no writes. So the machine has the last word.
 	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.timeout, &wire.Inspect{Shards: status.Spec.FoundingMap().ShardsIn(m.Cell), All: true})
-	return answers[m.ID] != nil && len(answers[m.ID].Replicas) == 0
+	switch shards := status.Shards; {
+	case answers[m.ID] != nil:
+		return len(answers[m.ID].Replicas) == 0
+	case ctx.Err() != nil:
+		return false
+	case len(status.Cells) == 1:
+		return shards.Unavailable+shards.Parked == 0
+	default:
+		return (m.Silent || m.Gone) && shards.Healthy == shards.Total
+	}
 }

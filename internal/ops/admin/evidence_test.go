@@ -36,7 +36,7 @@ func TestRecoverGoesByWhatTheOnlySurvivorHasHeard(t *testing.T) {
 				ordered = true
 				return &wire.Done{}
 			})
-			plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true, NothingElseRuns: c.sure})
+			plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true, NothingElseRuns: c.sure})
 			if c.refusal != "" {
 				wantError(t, err, c.refusal)
 			} else if err != nil || plan.Repairs[0].Rebuild.Unseen != 4 {

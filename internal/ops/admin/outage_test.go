@@ -33,7 +33,7 @@ func TestAnAilingBystanderDoesNotHoldUpARecovery(t *testing.T) {
 				}
 				return nil
 			})
-			if plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true}); err != nil || len(plan.Repairs) != 1 {
+			if plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true}); err != nil || len(plan.Repairs) != 1 {
 				t.Errorf("got %v, %v", plan, err)
 			}
 		})

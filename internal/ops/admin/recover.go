@@ -40,6 +40,8 @@ type RecoverOptions struct {
 	NothingElseRuns bool
 	// SwitchOff, if set, returns nil once a lost machine is off and will stay so. It is called for several at once.
 	SwitchOff func(context.Context, cluster.Machine) error
+	// AreOff is the operator's word that the lost machines which are not switched off here are off already.
+	AreOff bool
 	// DryRun stops after the plan.
 	DryRun bool
 	// Planned, if set, is shown the plan before anything changes.
@@ -55,6 +57,8 @@ type Recovery struct {
 	// Of the fenced machines, some are switched off first. The rest are taken to be off on the operator's word.
 	SwitchOff   []cluster.Machine
 	TakenForOff []cluster.NodeID
+	// Recreated has the hashes of the shards that come back empty.
+	Recreated []cluster.HashRange
 	// Spared are the repairs that are left undone, since they would delete damaged copies that matter.
 	Spared []Repair
 	// Unfenced are the lost machines that are left unfenced for the sake of those shards, which holds up their cells' other repairs.
@@ -116,6 +120,8 @@ type cellRecovery struct {
 	reading      func(cluster.CellID)
 	// vacant are the addresses at which no twin has answered. Each costs a timeout, so it is asked again only if one was met there.
 	vacant []cluster.Contact
+	// unseen are the cells of this part in which no machine answers, though they may have shards.
+	unseen []cluster.CellID
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
 	endsUpgrade bool
 }
@@ -131,10 +137,11 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	var unfinished error
 	for _, cell := range cells {
 		if len(cell.answering) == 0 {
-			unfinished = errors.Join(unfinished, fmt.Errorf("no machine of cell %d answers, so there is nowhere to rebuild its shards: "+
-				"bring one back, or start new nodes, which join that cell, and run this again", cell.cell))
+			unfinished = errors.Join(unfinished, errUnseen(cell.cell))
 		} else if err := c.inspect(ctx, cell); err != nil {
 			return nil, err
+		} else if len(cell.unseen) > 0 && len(cell.repairs)+len(cell.spared) > 0 {
+			return nil, errUnseen(cell.unseen[0])
 		}
 	}
 	mayBeLeftBehind := leftBehind(cells)
@@ -161,6 +168,9 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	}
 	if plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
+	}
+	if len(plan.TakenForOff) > 0 && !options.AreOff {
+		return plan, ErrMayBeOn
 	}
 	if err := plan.switchOff(ctx, options.SwitchOff); err != nil {
 		return plan, err
@@ -230,6 +240,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []
 	for i, census := range parts {
 		answering = append(answering, census.answering...)
 		cell := &cellRecovery{census: census, spec: v.spec, shards: scopes[i], discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
+		cell.unseen = census.unseenAmong(all)
 		var unnamed []string
 		for _, m := range census.quiet {
 			idle := m.Gone || m.Fenced
@@ -264,7 +275,7 @@ func checkLost(cells []census, word string) error {
 	case slices.ContainsFunc(cells, func(c census) bool { return slices.ContainsFunc(c.answering, match) }):
 		return fmt.Errorf("machine %q answers, so it is not lost", word)
 	}
-	return fmt.Errorf("there is no machine %q. If its whole cell is lost, so are the names: give addresses, or pass --all-silent", word)
+	return fmt.Errorf("there is no machine %q. If its whole cell is lost, start new nodes first. Or give addresses, or pass --all-silent", word)
 }
 
 // inspect plans a cell's repairs, and goes by no copy that has not been read through.
@@ -436,6 +447,11 @@ func summarize(cells []*cellRecovery) *Recovery {
 		}
 		r.Spared, r.Unfenced = append(r.Spared, cell.spared...), append(r.Unfenced, cell.unfenced...)
 		r.Repairs = append(r.Repairs, cell.repairs...)
+		for _, repair := range cell.repairs {
+			if repair.Loss == AllLost {
+				r.Recreated = append(r.Recreated, cell.spec.Hashes(repair.Shard(), repair.Rebuild.Depth))
+			}
+		}
 		for _, m := range slices.Concat(cell.answering, cell.quiet) {
 			r.Names[m.ID] = Label(&m)
 		}

@@ -46,7 +46,7 @@ func TestRecoverDeletesNoLastCopyUnasked(t *testing.T) {
 				}
 				return &wire.Done{}
 			})
-			_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true, DiscardDamaged: c.discard})
+			_, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true, DiscardDamaged: c.discard})
 			f.change(func() {
 				if !errors.Is(err, c.want) || fenced != c.fences || rebuilt != c.rebuilds {
 					t.Errorf("got %v, fenced: %t, rebuilt: %t", err, fenced, rebuilt)
@@ -117,7 +117,7 @@ func TestRecoverBesideABadBlock(t *testing.T) {
 					}
 				})
 			}
-			_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true, DiscardDamaged: c.discard, LeaveDamaged: c.leave})
+			_, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true, DiscardDamaged: c.discard, LeaveDamaged: c.leave})
 			f.change(func() {
 				if !errors.Is(err, c.want) || from != c.from || others != c.others || fenced != c.others {
 					t.Errorf("got %v, fenced: %t, shard 0 rebuilt on %v, the others: %t", err, fenced, from, others)

@@ -66,7 +66,7 @@ func TestAStaleSeedIsNotBelievedBesideALiveOne(t *testing.T) {
 func TestRecoverAsksTheMachinesOfEverySeed(t *testing.T) {
 	f := newFleet(t, oneCell)
 	f.addStaleSeed(t)
-	if plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true}); err != nil || len(plan.Repairs) > 0 {
+	if plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true}); err != nil || len(plan.Repairs) > 0 {
 		t.Errorf("got %v, %v", plan, err)
 	}
 }
@@ -85,17 +85,17 @@ func TestSeedsOfTwoClustersAreRefused(t *testing.T) {
 	f.addSeed(t, 2, cluster.Machine{ID: 21}, func(self cluster.Machine, _ wire.Control) wire.Control {
 		return &wire.Description{Spec: cluster.Spec{ID: 2, Shards: 1, Cells: 1}, Self: self}
 	})
-	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true})
+	_, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true})
 	wantError(t, err, "different clusters")
 }
 
 func TestRecoverEndsAnUpgradeThatWaitsForANamedMachine(t *testing.T) {
 	f := newFleet(t, oneCell, 4)
 	f.change(func() { f.machines[0].Formats, f.machines[3].OnDemand = cluster.BuildFormats, true })
-	if plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true}); err != nil || len(plan.Fenced) > 0 {
+	if plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true}); err != nil || len(plan.Fenced) > 0 {
 		t.Errorf("unnamed: got %v, %v", plan, err)
 	}
-	if plan, err := f.Recover(t.Context(), RecoverOptions{Lost: []string{"m4"}}); err != nil || len(plan.Repairs) > 0 || !strings.HasPrefix(plan.String(), "Fence for good: m4\n") {
+	if plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, Lost: []string{"m4"}}); err != nil || len(plan.Repairs) > 0 || !strings.HasPrefix(plan.String(), "Fence for good: m4\n") {
 		t.Errorf("named: got %v, %v", plan, err)
 	}
 }

@@ -20,8 +20,13 @@ const switchesAtOnce = 16
 // ErrStillOn stops a recovery whose lost machines could not all be switched off.
 var ErrStillOn = errors.New("some machines may still run, so nothing was fenced or rebuilt: run this again")
 
+// ErrMayBeOn stops a recovery that would give up machines of which nothing shows that they are off.
+var ErrMayBeOn = errors.New("nothing shows that the lost machines are off, and if they are only cut off they will confirm writes that are then lost. " +
+	"Nothing was changed: give a --fence-command, or switch off those that the plan lists and pass --lost-are-off")
+
 // chooseSwitches sorts the machines that a plan fences into those to switch off and those that are only taken to be off.
-// A switch goes by name or address, so it is spared a machine that has neither, or shares one with a machine that answers.
+// A switch goes by name or address, so it is spared a machine that lacks either, or shares one with a machine that answers.
+// One that shares both has started again with an empty disk, so its past self needs no switch.
 func (r *Recovery) chooseSwitches(cells []*cellRecovery, answering []cluster.Machine, haveSwitch bool) {
 	known := map[cluster.NodeID]cluster.Machine{}
 	for _, cell := range cells {
@@ -31,11 +36,12 @@ func (r *Recovery) chooseSwitches(cells []*cellRecovery, answering []cluster.Mac
 	}
 	for _, id := range r.Fenced {
 		m := known[id]
-		if haveSwitch && m.Addr != "" && !slices.ContainsFunc(answering, func(live cluster.Machine) bool {
-			return live.Addr == m.Addr || (m.Name != "" && live.Name == m.Name)
-		}) {
+		named := m.Name != "" && m.Addr != "" && (m.Name != m.Addr || m.Version > 0) // a node calls one that it never met by its address
+		switch {
+		case slices.ContainsFunc(answering, func(live cluster.Machine) bool { return live.Addr == m.Addr && live.Name == m.Name }):
+		case haveSwitch && named && !slices.ContainsFunc(answering, func(live cluster.Machine) bool { return live.Addr == m.Addr || live.Name == m.Name }):
 			r.SwitchOff = append(r.SwitchOff, m)
-		} else {
+		default:
 			r.TakenForOff = append(r.TakenForOff, id)
 		}
 	}

@@ -30,9 +30,9 @@ func TestRecoverSwitchesLostMachinesOffBeforeItChangesAnything(t *testing.T) {
 		events  string
 		want    error
 	}{
-		"it works":             {RecoverOptions{AcceptDataLoss: true}, nil, "off off order", nil},
-		"it fails":             {RecoverOptions{AcceptDataLoss: true}, errors.New("denied"), "off off", ErrStillOn},
-		"a dry run":            {RecoverOptions{AcceptDataLoss: true, DryRun: true}, nil, "", nil},
+		"it works":             {RecoverOptions{AreOff: true, AcceptDataLoss: true}, nil, "off off order", nil},
+		"it fails":             {RecoverOptions{AreOff: true, AcceptDataLoss: true}, errors.New("denied"), "off off", ErrStillOn},
+		"a dry run":            {RecoverOptions{AreOff: true, AcceptDataLoss: true, DryRun: true}, nil, "", nil},
 		"the plan is declined": {RecoverOptions{}, nil, "", ErrDataLoss},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -63,7 +63,7 @@ func TestRecoverWaitsUntilATwinIsStopped(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.change(func() { f.twins = map[cluster.NodeID]string{1: twin.Addr().String()} })
-	options := RecoverOptions{AllSilent: true, AcceptDataLoss: true}
+	options := RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true}
 	_, err = f.Recover(t.Context(), options)
 	twin.Close()
 	wantError(t, err, "keep the one at "+f.machines[0].Addr+", stop the one at "+twin.Addr().String())

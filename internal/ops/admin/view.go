@@ -64,7 +64,7 @@ func (v *view) learn(id cluster.CellID, planner cluster.NodeID, machines []clust
 	for _, m := range machines {
 		old := cell.machines[m.ID]
 		fenced := old.Fenced || m.Fenced
-		if old.Newer(&m) {
+		if old.Newer(&m) || (m.Version == 0 && old.Pool != "") { // of a stranger, one node may know the name and another not
 			m = old
 		}
 		m.Fenced = fenced

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+func TestANewcomerToALostCellKnowsWhatItsMachinesAreCalled(t *testing.T) {
+	for format, wantNames := range map[cluster.Format]bool{cluster.Format6: false, cluster.Format7: true} {
+		w, tables := newTown(t), make([][]cluster.Machine, 2)
+		machine := func(i int) cluster.Machine {
+			m := citizen(cluster.NodeID(i+1), cluster.CellID(min(i/5, 1)))
+			m.Name, m.Pool, m.Zone, m.Formats.Newest = fmt.Sprint("vm", i), cluster.PoolID(rune('a'+i%5)), "z", format
+			return m
+		}
+		for i := range 10 {
+			tables[i/5] = append(tables[i/5], machine(i))
+		}
+		for _, m := range slices.Concat(tables...) {
+			w.start(m, tables[m.Cell], atlasOf(cluster.Format6, tables...))
+		}
+		w.pass(30 * time.Second)
+		for _, n := range slices.Clone(w.nodes[5:]) {
+			w.stop(n)
+		}
+		newcomer := w.start(machine(10), nil, w.nodes[0].cells.atlas)
+		w.pass(30 * time.Second) // in which it rewrites the row
+		for _, lost := range tables[1] {
+			if named := slices.ContainsFunc(newcomer.describe().Machines, func(m cluster.Machine) bool {
+				return m.ID == lost.ID && m.Name == lost.Name && m.Pool == lost.Pool && m.Zone == lost.Zone
+			}); named != wantNames {
+				t.Errorf("at format %d, named is %v for %s", format, named, lost.Name)
+			}
+		}
+	}
+}

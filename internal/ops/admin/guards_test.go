@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+func TestDrainWaitsForReplicasThatThePlannerDoesNotCount(t *testing.T) {
+	f := newFleet(t, twoCells)
+	f.change(func() { f.replicas, f.uncounted = 0, true })
+	short, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	wantError(t, f.Drain(short, []string{"m2"}, func(DrainProgress) { cancel() }), "still draining")
+}
+
+func TestRecoverNeedsASwitchOrTheOperatorsWord(t *testing.T) {
+	f := newFleet(t, twoCells, 3, 4, 5)
+	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true})
+	f.change(func() {
+		if !errors.Is(err, ErrMayBeOn) || f.commands != nil {
+			t.Errorf("got %v, after %q", err, f.commands)
+		}
+	})
+}
+
+func TestRecoverRefusesAnAddedCellOfWhichNothingAnswers(t *testing.T) {
+	f := newFleet(t, cluster.Spec{ID: 1, Shards: 3, Cells: 1}, 6, 7)
+	f.change(func() { f.added = true })
+	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true, AreOff: true})
+	f.change(func() {
+		if wantError(t, err, "no machine of cell 1 answers"); f.commands != nil {
+			t.Errorf("it sent %q", f.commands)
+		}
+	})
+}
+
+func TestNoSwitchIsGivenAnAddressInPlaceOfAName(t *testing.T) {
+	cell := &cellRecovery{census: census{quiet: []cluster.Machine{
+		{ID: 1, Name: "a", Addr: "a:1"}, {ID: 2, Name: "b:1", Addr: "b:1"}, {ID: 3, Addr: "c:1"}, {ID: 4, Name: "wiped", Addr: "d:1"},
+	}}}
+	plan := &Recovery{Fenced: []cluster.NodeID{1, 2, 3, 4}}
+	plan.chooseSwitches([]*cellRecovery{cell}, []cluster.Machine{{ID: 5, Name: "wiped", Addr: "d:1"}}, true)
+	if len(plan.SwitchOff) != 1 || !slices.Equal(plan.TakenForOff, []cluster.NodeID{2, 3}) {
+		t.Errorf("it switches off %v, and needs the operator's word for %d", plan.SwitchOff, plan.TakenForOff)
+	}
+}
+
+func TestAPlanHasTheHashesOfOnlyTheShardsThatItRecreates(t *testing.T) {
+	plan := summarize([]*cellRecovery{{spec: twoCells, repairs: []Repair{
+		{Loss: SavedElsewhere}, {Loss: AllLost, Rebuild: wire.Rebuild{Replica: wire.ReplicaFacts{Shard: 1}, Depth: 2}},
+	}}})
+	if want := []cluster.HashRange{twoCells.Hashes(1, 2)}; !slices.Equal(plan.Recreated, want) {
+		t.Errorf("got %v, want %v", plan.Recreated, want)
+	}
+}
