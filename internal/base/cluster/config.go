@@ -143,6 +143,14 @@ func (c *Config) PredatesReplica(id ReplicaID) bool { return id > c.NextID+Recov
 // Rebuilt reports whether the shard has ever been recovered.
 func (c *Config) Rebuilt() bool { return c.Version >= RecoveryLeap }
 
+// Recovery tells the shard's last recovery from any other, and is zero before the first. Children inherit it.
+func (c *Config) Recovery() ReplicaID {
+	if len(c.Skipped) == 0 {
+		return 0
+	}
+	return c.Skipped[len(c.Skipped)-1].To
+}
+
 // Joint reports whether the voters are being changed.
 func (c *Config) Joint() bool {
 	return c.find(func(m Member) bool { return m.Role == Incoming || m.Role == Outgoing }) != nil

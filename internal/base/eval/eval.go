@@ -114,6 +114,8 @@ type Call struct {
 	Room []byte
 	// Format is the newest whose rows may be written.
 	Format cluster.Format
+	// Recovery is that of the shard's configuration.
+	Recovery cluster.ReplicaID
 	// Notify is the Kinds of the shard's Notifying. Parcel is nil unless the request is its Body.
 	Notify uint16
 	Parcel *Parcel

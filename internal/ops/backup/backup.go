@@ -52,9 +52,12 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 		m.Place, m.bases = to.String(), bases
 		return m.fill(ctx, r, to, o.withFleet(ctx, r.machines, to, reachOrder{Name: trialName, Write: true}))
 	})
-	if errors.Is(err, ErrPartial) {
+	switch {
+	case errors.Is(err, errRebuilt):
+		return nil, fmt.Errorf("%w\nThis backup cannot be completed. Restore what was lost from an earlier one, and then take a new one, without --resume", err)
+	case errors.Is(err, ErrPartial):
 		return nil, fmt.Errorf("%w\nTo complete it, run the same command with --resume. To use it as it is, restore with --partial", err)
-	} else if err != nil {
+	case err != nil:
 		return nil, fmt.Errorf("%w\nNo backup was made. To keep the shards that were copied, run the same command with --resume", err)
 	}
 	return m, nil

@@ -64,6 +64,8 @@ type Cut struct {
 	Number wire.Cut `json:"number"`
 	// Unheard means that every shard had said, when the number was drawn, that it had heard of none so high.
 	Unheard bool `json:"unheard,omitempty"`
+	// Recoveries is nil if the shards could not be asked.
+	Recoveries *Recoveries `json:"recoveries,omitempty"`
 	// Untold has the shards that were read without having been told, as when parked, each with its
 	// lastStepOf. What was read holds only if that is still its last step before the cut.
 	Untold map[cluster.ShardID]uint64 `json:"untold,omitempty"`
@@ -147,11 +149,21 @@ func (r *reader) everywhere(do func(cluster.Range) error) {
 func (r *reader) begin(ctx context.Context, cut *Cut) {
 	r.cut, r.began = cut, time.Now().UTC()
 	highest, writable := wire.Cut(r.began.UnixMicro()), []cluster.ShardID{}
-	allAnswered := true
+	allAnswered, asksRecoveries := true, cut.Number == 0 && r.cluster.Format() >= cluster.Format7
+	if asksRecoveries {
+		cut.Recoveries = &Recoveries{}
+	}
 	r.everywhere(func(shard cluster.Range) error {
+		var recovery cluster.ReplicaID
 		reply, _, err := r.askCut(ctx, shard.HashRange)
+		if asksRecoveries && err == nil {
+			recovery, err = askRecovery(ctx, r.cluster, shard.HashRange)
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		if asksRecoveries {
+			cut.Recoveries.note(shard.HashRange, recovery, err)
+		}
 		allAnswered = allAnswered && (err == nil || errors.Is(err, cluster.ErrSplit))
 		if highest = max(highest, reply.Cut); err == nil && reply.Outcome == wire.StepDone {
 			writable = append(writable, shard.Shard)

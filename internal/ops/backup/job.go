@@ -191,6 +191,9 @@ type backoff struct {
 // fail takes a failure that may pass, and returns an error if it is time to give up.
 // A busy replica is serving, often this very job, so that uses up no patience.
 func (b *backoff) fail(o *Options, err error) error {
+	if errors.Is(err, errRebuilt) {
+		return fmt.Errorf("gave up: %w", err)
+	}
 	now := time.Now()
 	if b.failedAt.IsZero() {
 		b.failedAt = now

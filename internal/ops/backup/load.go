@@ -66,7 +66,7 @@ func (t *task) pacesWrites() bool { return t.Load != nil && !t.Load.Compare && !
 
 // delegate is load on a node that holds the first of the part's hashes.
 func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRange, compare bool) error {
-	if err := cluster.Cover(r.to.Map, hashes, func(shard cluster.Range) error { return r.seal(ctx, shard.HashRange) }); err != nil {
+	if err := cluster.Cover(r.to.Map, hashes, func(shard cluster.Range) error { return r.enter(ctx, shard.HashRange) }); err != nil {
 		return err
 	}
 	if !compare {

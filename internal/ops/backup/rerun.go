@@ -204,6 +204,14 @@ func (r *restore) writeNote(ctx context.Context, text string) error {
 	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(r.note.id, text, r.era) })
 }
 
+// enter comes before a run's first use of a shard.
+func (r *restore) enter(ctx context.Context, shard cluster.HashRange) error {
+	if err := r.checkRecovery(ctx, shard); err != nil {
+		return err
+	}
+	return r.seal(ctx, shard)
+}
+
 // seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
 func (r *restore) seal(ctx context.Context, shard cluster.HashRange) error {
 	return r.do(ctx, func(k command.Keyspace) error {

@@ -104,6 +104,9 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	if _, err := r.admit(ctx); err != nil {
 		return r.tally, err
 	}
+	if err := r.checkFromBefore(ctx, m); err != nil {
+		return r.tally, err
+	}
 	over := func(pass string, compare bool) error {
 		return m.eachPart(ctx, pass, &r.Options, func(ctx context.Context, p *part, hashes cluster.HashRange) error {
 			if r.crew != nil {
@@ -144,6 +147,8 @@ type restore struct {
 	era      command.Era
 	run      uint64
 	resumed  bool
+	// recoveries has, by range of hashes, the one that the run first saw there.
+	recoveries sync.Map
 	// sealed is when all its seals were last renewed.
 	sealed time.Time
 
@@ -212,6 +217,9 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 	if err == nil {
 		err = r.checkSeals(ctx)
 	}
+	if err == nil || errors.Is(err, command.ErrFlushed) { // as a shard that is recreated seems to be
+		err = cmp.Or(r.checkRecoveries(ctx), err)
+	}
 	if err == nil {
 		err = r.release(ctx)
 	}
@@ -225,6 +233,8 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 		}
 	}
 	switch {
+	case errors.Is(err, errRebuilt):
+		return fmt.Errorf("%w\nThe %s is incomplete. Run it again with --afresh, and --existing=keep or --existing=overwrite", err, job)
 	case errors.Is(err, command.ErrFlushed):
 		return fmt.Errorf("the cluster was flushed during the %s, so keys are missing. Empty it, and run the same command again", job)
 	case err != nil:

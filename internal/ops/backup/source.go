@@ -80,6 +80,8 @@ type Copied struct {
 	Index uint64 `json:"index"`
 	// Depth is the shard's at that position.
 	Depth cluster.Depth `json:"depth,omitempty"`
+	// Recovery is that of its configuration.
+	Recovery cluster.ReplicaID `json:"recovery,omitempty"`
 	Contents
 	// Undecided means that it leaves out a transaction whose home did not answer, and which may have committed.
 	Undecided bool `json:"undecided,omitempty"`
@@ -168,7 +170,7 @@ func (r *reader) tryVoters(ctx context.Context, at moment, use func(*cluster.Mac
 	var busy error
 	for _, m := range r.rank(holding, false) {
 		at.Request.Source = m.ID
-		if err = use(m, at); err == nil || ctx.Err() != nil || isLocal(err) {
+		if err = use(m, at); err == nil || ctx.Err() != nil || isLocal(err) || errors.Is(err, errRebuilt) {
 			return err
 		}
 		switch {
@@ -237,6 +239,8 @@ func (r *reader) receive(ctx context.Context, m *cluster.Machine, request wire.S
 func (r *reader) accept(at moment, state *replica.State) error {
 	cuts, request := state.Ledger.Txns.Cuts(), &at.Request
 	switch {
+	case r.cut.Recoveries.lack(at.Spec, request.Shard, &state.Config):
+		return errRebuilt
 	case cuts.Crossed >= request.Cut:
 		return errNotKept
 	case state.Applied >= request.MinIndex || r.cut.precedes(cuts):
@@ -274,7 +278,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if err := w.begin(); err != nil {
 		return c, local(err)
 	}
-	c.Depth = from.state.Config.Depth
+	c.Depth, c.Recovery = from.state.Config.Depth, from.state.Config.Recovery()
 	span := SpanOf(at.Spec, at.Request.Shard, &from.state)
 	settled, keys, err := Settle(span, &from.state, from.rows(), func(txn *txns.Txn) bool { return slices.Contains(committed, txn.ID) })
 	if err != nil {

@@ -97,7 +97,7 @@ func (r *restore) streamTo(ctx context.Context, shard cluster.Range, part uint64
 	}
 	s := &stream{Stream: r.nameOf(key), key: key, shard: shard}
 	if !r.delegated {
-		if err := r.seal(ctx, shard.HashRange); err != nil {
+		if err := r.enter(ctx, shard.HashRange); err != nil {
 			return nil, err
 		}
 	}

@@ -323,6 +323,7 @@ func table() []group {
 			def("_flush", -2, internal|Write, none, outwaiting(flushStep), "", ""),
 			def("_restore", -3, internal|Write, none, restoreStep, "", ""),
 			def("_doubt", 3, internal|Write, none, outwaiting(doubtStep), "", ""),
+			def("_recovery", 1, internal, none, tellRecovery, "", ""),
 			def("_stamps", -2, internal, none, tellStamps, "", ""),
 			def("_foreign", 3, internal, none, foreignStamps, "", ""),
 			def("_restored", -2, internal, none, restored, "", ""),

@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+func TestAJobFailsIfAShardIsRecoveredMeanwhile(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run, target := jobOf([]command.Entry{{Kind: command.StringEntry, Name: []byte("k"), Values: command.Words("v")}}), commandtest.NewCluster(1)
+		err := run(t.Context(), meddled(target, 1, func() error { target.Shard(0).Recovery = 7; return nil }), Refuse, testOptions)
+		wantError(t, err, "has been rebuilt")
+		must(t, run(t.Context(), target, Keep, testOptions))
+	})
+}
+
+func TestABackupLeavesOutAShardThatIsRecoveredMeanwhile(t *testing.T) {
+	source := commandtest.NewCluster(int(sampleSpec.Shards))
+	source.Shard(1).Recovery = 7
+	r := &reader{machines: &machines{cluster: source}}
+	r.begin(t.Context(), &Cut{})
+	m := newManifest(sampleSpec)
+	err := m.fill(t.Context(), copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+		state := replica.State{Config: cluster.Config{Skipped: map[cluster.ShardID]cluster.IDRanges{1: {{To: 7}}, 2: {{To: 9}}}[shard]}}
+		if err := r.accept(moment{Spec: sampleSpec, Request: wire.SnapshotRequest{Shard: shard, Cut: r.cut.Number}}, &state); err != nil {
+			return Copied{}, err
+		}
+		return copyOf(nil)(ctx, shard, w)
+	}), Dir(t.TempDir()), &testOptions)
+	if missing := m.Missing(); !errors.Is(err, ErrPartial) || len(missing) != 1 || missing[0] != 2 {
+		t.Errorf("it lacks %v: %v", missing, err)
+	}
+}
+
+func TestARecreatedShardIsNotFilledFromALaterBackup(t *testing.T) {
+	dir, target, o := Dir(t.TempDir()), commandtest.NewCluster(int(sampleSpec.Shards)), testOptions
+	m := sample(t, dir, "b")
+	m.Cluster.ID, m.Shards[2].Recovery, target.Shard(2).Recovery = target.Spec().ID, 7, 7
+	o.Hashes = Hashes{sampleSpec.Hashes(2, 0)}
+	_, err := m.Restore(t.Context(), dir, target, Keep, o)
+	wantError(t, err, "name an earlier backup")
+	target.Shard(2).Recovery = 9
+	_, err = m.Restore(t.Context(), dir, target, Keep, o)
+	must(t, err)
+}
