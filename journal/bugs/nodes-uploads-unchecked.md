@@ -2,7 +2,7 @@
 
 **Found by** a model tester, on real processes.
 
-**How it showed.** With `--rate-mb 2`, 20 MB reached the bucket within two seconds. By reading, a backup would also exit with 0 if the endpoint's name led the nodes to another server.
+**How it showed.** With `--rate-mb 2`, 20 MB reached the bucket within two seconds. A backup also exited with 0 when the endpoint's name led the nodes to another server.
 
 **Cause.** The command waited for the rate only after each upload, and took the node's word for the file.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more request to S3 for each shard. With a rate, a round trip to the command for each 32 KiB, and a restore's verification is paced too. Not timed.
 
-**Test.** `internal/ops/backup/crew_test.go`, and `test/faults/rate_with_nodes.py`.
+**Test.** `internal/ops/backup/crew_test.go`, `test/faults/rate_with_nodes.py` and `backup_to_another_server.py`.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 )
 
 // An operator's commands send these messages. Each is safe to repeat.
@@ -113,6 +114,8 @@ type ReplicaFacts struct {
 	Unled bool `cbor:",omitempty"`
 	// AsOf is the date of its last applied entry. It has every write that was acknowledged before then.
 	AsOf cluster.Millis `cbor:",omitempty"`
+	// Events is the Kinds of its eval.Notifying. Releases up to 0.8 do not say.
+	Events *uint16 `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
 }
@@ -132,6 +135,8 @@ type Rebuild struct {
 	Depth cluster.Depth `cbor:",omitempty"`
 	// KnowsSplits is not set by release 0.7, which could rebuild a shard over its children.
 	KnowsSplits bool `cbor:",omitempty"`
+	// Notifying, if set, replaces the shard's.
+	Notifying *eval.Notifying `cbor:",omitempty"`
 	// CutUp rebuilds nothing yet. It has the node split a replica that no log will, and give it up.
 	CutUp *Forebear `cbor:",omitempty"`
 }

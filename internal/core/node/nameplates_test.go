@@ -21,7 +21,7 @@ func TestANewcomerToALostCellKnowsWhatItsMachinesAreCalled(t *testing.T) {
 			tables[i/5] = append(tables[i/5], machine(i))
 		}
 		for _, m := range slices.Concat(tables...) {
-			w.start(m, tables[m.Cell], atlasOf(cluster.Format6, tables...))
+			w.start(m, tables[m.Cell], atlasOf(format, tables...))
 		}
 		w.pass(30 * time.Second)
 		for _, n := range slices.Clone(w.nodes[5:]) {

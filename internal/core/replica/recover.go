@@ -17,6 +17,7 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 		Doubtful: r.voice.doubt != 0, Damaged: r.voice.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
 		OldDisk: r.voice.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}
+	facts.Events = new(r.state.Ledger.EventKinds())
 	if r.state.Hollow {
 		facts.LastTerm, facts.LastIndex, facts.Unreadable, facts.Hollow = 0, 0, true, true
 		facts.Relic = r.state.Relic && !r.Unreadable()
@@ -125,6 +126,9 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		cutDown(old, depth)
 		s.Config.Depth = old.state.Config.Depth
 		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
+	}
+	if order.Notifying != nil {
+		s.Ledger.SetNotifying(*order.Notifying)
 	}
 	s.Life, s.Hard = h.draw(false), disk.HardState{Term: order.Term + cluster.RecoveryLeap, Commit: s.Applied}
 	r := h.newReplica(shard, s)

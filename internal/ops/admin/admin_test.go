@@ -95,7 +95,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		}
 		return &wire.Inspection{Twin: f.twins[self.ID], Replicas: []wire.ReplicaFacts{
 			{Replica: cluster.ReplicaID(self.ID), LastIndex: uint64(self.ID), Config: voters(5)},
-			{Shard: 1, HasLeader: true},
+			{Shard: 1, HasLeader: true, AsOf: cluster.Millis(self.ID), Events: new(uint16(self.ID))},
 		}}
 	case *wire.Create:
 		f.spec = q.Spec

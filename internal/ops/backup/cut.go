@@ -49,8 +49,10 @@ func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable
 		if err == nil || lost || !resumable {
 			r.dismiss(ctx)
 		}
-		if r.close(); !lost || tries == cutsTried {
+		if r.close(); !lost {
 			return err
+		} else if tries == cutsTried {
+			return fmt.Errorf("%w. Nodes drop that when they restart, or are short of disk or memory: see `spotkv status`", err)
 		}
 		if o.Retrying != nil {
 			o.Retrying(fmt.Errorf("from the beginning: %w", err))

@@ -100,9 +100,5 @@ func (f NewFile) upload(ctx context.Context, o *Options, fill func(draft *os.Fil
 	if err != nil {
 		return err
 	}
-	put := f.bucket.Create
-	if size > f.bucket.largestUpload {
-		put = f.bucket.Put // in parts, which take no condition
-	}
-	return o.putBy(ctx, put, "", io.NewSectionReader(draft, 0, size))
+	return o.putBy(ctx, f.bucket.Create, "", io.NewSectionReader(draft, 0, size))
 }

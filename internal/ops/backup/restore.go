@@ -123,9 +123,27 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 		if err := r.begin(ctx, func() error { return over("compared", true) }); err != nil {
 			return err
 		}
-		return r.finish(ctx, "restore", r.withTokens(ctx, func() error { return over("restored", false) }))
+		err := r.withTokens(ctx, func() error { return over("restored", false) })
+		if err == nil {
+			err = r.setEvents(ctx, m)
+		}
+		return r.finish(ctx, "restore", err)
 	})
 	return r.tally, err
+}
+
+// setEvents gives a new cluster the backup's notify-keyspace-events, unless it has been given its own.
+func (r *restore) setEvents(ctx context.Context, m *Manifest) error {
+	first := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.saved() })
+	if first < 0 || m.Shards[first].Events == 0 || r.existing != Refuse || r.to.Format() < cluster.Format6 {
+		return nil
+	}
+	return r.do(ctx, func(k command.Keyspace) error {
+		if own, err := k.EventKinds(); err != nil || own != 0 {
+			return err
+		}
+		return k.SetEventKinds(m.Shards[first].Events)
+	})
 }
 
 type restore struct {

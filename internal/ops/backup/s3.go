@@ -172,13 +172,17 @@ func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix
 
 // Put implements Storage.
 func (b *bucket) Put(ctx context.Context, name string, content io.ReadSeeker) error {
+	return b.upload(ctx, name, content, nil)
+}
+
+func (b *bucket) upload(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) error {
 	if whole, ok := content.(interface {
 		io.ReaderAt
 		Size() int64
 	}); ok && whole.Size() > b.largestUpload {
-		return b.uploadParts(ctx, name, whole, whole.Size())
+		return b.uploadParts(ctx, name, whole, whole.Size(), ifNoneMatch)
 	}
-	return b.upload(ctx, name, content, nil)
+	return b.uploadWhole(ctx, name, content, ifNoneMatch)
 }
 
 // Create does without the condition on a server that says it has none.
@@ -203,7 +207,7 @@ func statusOf(err error) int {
 	return 0
 }
 
-func (b *bucket) upload(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) (err error) {
+func (b *bucket) uploadWhole(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) (err error) {
 	input := &s3.PutObjectInput{Bucket: &b.name, Key: b.key(name), Body: content, IfNoneMatch: ifNoneMatch}
 	if input.ContentMD5, input.ChecksumCRC32, err = b.checksums(content); err != nil {
 		return err

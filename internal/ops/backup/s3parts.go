@@ -17,7 +17,7 @@ const (
 )
 
 // uploadParts writes a file that is too large for one request. It appears only once it is whole.
-func (b *bucket) uploadParts(ctx context.Context, name string, content io.ReaderAt, size int64) (err error) {
+func (b *bucket) uploadParts(ctx context.Context, name string, content io.ReaderAt, size int64, ifNoneMatch *string) (err error) {
 	create := &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: b.key(name)}
 	if b.isDirectory() {
 		create.ChecksumAlgorithm = types.ChecksumAlgorithmCrc32
@@ -48,6 +48,6 @@ func (b *bucket) uploadParts(ctx context.Context, name string, content io.Reader
 		}
 		whole.Parts = append(whole.Parts, types.CompletedPart{PartNumber: part.PartNumber, ETag: sent.ETag, ChecksumCRC32: part.ChecksumCRC32})
 	}
-	_, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: create.Key, UploadId: upload.UploadId, MultipartUpload: &whole})
+	_, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: create.Key, UploadId: upload.UploadId, MultipartUpload: &whole, IfNoneMatch: ifNoneMatch})
 	return b.classify(err)
 }

@@ -82,6 +82,8 @@ type Copied struct {
 	Depth cluster.Depth `json:"depth,omitempty"`
 	// Recovery is that of its configuration.
 	Recovery cluster.ReplicaID `json:"recovery,omitempty"`
+	// Events is its notify-keyspace-events.
+	Events command.EventKinds `json:"events,omitempty"`
 	Contents
 	// Undecided means that it leaves out a transaction whose home did not answer, and which may have committed.
 	Undecided bool `json:"undecided,omitempty"`
@@ -279,6 +281,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 		return c, local(err)
 	}
 	c.Depth, c.Recovery = from.state.Config.Depth, from.state.Config.Recovery()
+	c.Events = command.EventKinds(from.state.Ledger.EventKinds())
 	span := SpanOf(at.Spec, at.Request.Shard, &from.state)
 	settled, keys, err := Settle(span, &from.state, from.rows(), func(txn *txns.Txn) bool { return slices.Contains(committed, txn.ID) })
 	if err != nil {

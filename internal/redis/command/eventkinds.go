@@ -101,8 +101,17 @@ func setEventKinds(x *request, args Args) error {
 	if x.Format < cluster.Format6 {
 		return ErrOldNodes
 	}
-	x.Notifying = &eval.Notifying{Kinds: uint16(kinds), To: cluster.Hash(args[2]), Body: Body(Args{[]byte("_events"), args[2]})}
+	x.Notifying = EventKinds(kinds).through(args[2])
 	return cmp.Or(err, x.ok())
+}
+
+// SettingOf returns what SetEventKinds leaves in the shards of some root.
+func (k EventKinds) SettingOf(root cluster.ShardID) *eval.Notifying {
+	return k.through(exchangeTags[root%Exchanges])
+}
+
+func (k EventKinds) through(exchange []byte) *eval.Notifying {
+	return &eval.Notifying{Kinds: uint16(k), To: cluster.Hash(exchange), Body: Body(Args{[]byte("_events"), exchange})}
 }
 
 // isEventChannel reports whether events may be published on a channel. They come through any exchange.
