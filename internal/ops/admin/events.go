@@ -41,8 +41,7 @@ func (c *Client) askEventSetting(ctx context.Context, cells []*cellRecovery, ans
 
 // keepEventSetting gives that to the rebuilt shards. Each shard stores it for itself, so an empty one has none, and an old copy may have an old one.
 func (cell *cellRecovery) keepEventSetting() {
-	owners := cell.spec.FoundingMap()
 	for i := 0; i < len(cell.repairs) && cell.events != nil; i++ {
-		cell.repairs[i].Rebuild.Notifying = command.EventKinds(*cell.events).SettingOf(owners.Root(cell.repairs[i].Shard()))
+		cell.repairs[i].Rebuild.Notifying = command.EventKinds(*cell.events).SettingOf(cell.spec.Root(cell.repairs[i].Shard()))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -76,6 +77,11 @@ func (c *crew) try(ctx context.Context, trial reachOrder) (nodes int, err error)
 	for _, m := range voters {
 		go func() {
 			_, err := c.run(ctx, m, &task{Reach: &trial}, listener{})
+			if err == nil && trial.Write {
+				if err = c.options.get(ctx, c.bucket, trial.Name, func(io.Reader) error { return nil }); err != nil {
+					err = c.notArrived(trial.Name, err)
+				}
+			}
 			if err != nil {
 				err = fmt.Errorf("%s cannot use %s: %w", admin.Label(m), c.bucket, err)
 			}
@@ -153,12 +159,16 @@ func (c *crew) checkArrived(ctx context.Context, name string, want int64) error 
 	return c.options.retry(ctx, isPassing, func() error {
 		switch size, err := c.bucket.sizeOf(ctx, name); {
 		case err != nil:
-			return fmt.Errorf("the node wrote %s, but this command does not find it in %s (do both reach the same server?): %w", name, c.bucket, err)
+			return c.notArrived(name, err)
 		case size != want:
 			return fmt.Errorf("the node wrote %d bytes to %s, and %s has %d", want, name, c.bucket, size)
 		}
 		return nil
 	})
+}
+
+func (c *crew) notArrived(name string, err error) error {
+	return fmt.Errorf("the node wrote %s, but this command does not find it in %s (do both reach the same server?): %w", name, c.bucket, err)
 }
 
 // copyOn has a node write its own replica to the backup.

@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -301,10 +302,16 @@ func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return objectBody{object.Body}, nil
 }
 
+// sizeOf reads a file's first byte, which must exist, and so needs no more of a server than a restore does.
 func (b *bucket) sizeOf(ctx context.Context, name string) (int64, error) {
-	object, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: b.key(name)})
+	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: aws.String("bytes=0-0")})
 	if err != nil {
 		return 0, b.classify(err)
+	}
+	defer object.Body.Close()
+	_, _ = io.CopyN(io.Discard, object.Body, 2) // to its end, so that the connection is kept
+	if _, size, partly := strings.Cut(aws.ToString(object.ContentRange), "/"); partly {
+		return strconv.ParseInt(size, 10, 64)
 	}
 	return aws.ToInt64(object.ContentLength), nil
 }
