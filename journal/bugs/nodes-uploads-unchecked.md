@@ -9,6 +9,7 @@
 **Fix.** With a rate, a node asks the command for each 32 KiB that it sends or verifies. The command looks up each file, and its size, before it counts the shard.
 
 **What failed.** The first form also paced the trial read, before there was a pacer, so every restore by the nodes crashed. `TestBackUpToS3AndRestore` catches that.
+It also looked files up by `HEAD`, which the server of `s3_trouble.py` does not answer. It now reads their first byte.
 
 **Cost.** One more request to S3 for each shard. With a rate, a round trip to the command for each 32 KiB, and a restore's verification is paced too. Not timed.
 

@@ -36,7 +36,7 @@ const Format6 Format = 6
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
 //   - the absent nodes of a configuration
 //   - transactions that carry each script's source once
-//   - the command _doubt, restores of some hashes by the nodes, and the refusal of older programs' backups
+//   - the commands _doubt and _recovery, the atlas's nameplates, restores of some hashes by the nodes, and the refusal of older programs' backups
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
 //   - cells that say that they are in need, and shards that move between founded cells
