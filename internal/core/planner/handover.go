@@ -135,8 +135,8 @@ func (s *shard) onItsWay() bool {
 func (h *handover) send(s *shard, offer *cluster.Machine) bool {
 	p := h.p
 	to := p.fleet.machine(offer.ID)
-	if !to.guest {
-		p.setMachine(to, &Machine{Machine: *offer})
+	if !to.guest || offer.Newer(&to.Machine.Machine) { // nothing else renews the record of a former guest
+		p.setMachine(to, &Machine{Machine: *offer, Guest: to.guest})
 		to.cond = p.fleet.conditionOf(to)
 	}
 	var move step
