@@ -16,6 +16,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/driver/server"
+	"github.com/spotkv/spotkv/internal/driver/store"
+	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
@@ -36,13 +38,19 @@ type devCommand struct {
 }
 
 func (c *devCommand) Run(ctx context.Context) (err error) {
+	scratch, err := os.MkdirTemp("", "spotkv-dev-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
 	dir, fate := c.Dir, "in "+c.Dir
 	if dir == "" {
-		if dir, err = os.MkdirTemp("", "spotkv-dev-"); err != nil {
-			return err
-		}
-		defer os.RemoveAll(dir)
-		fate = "which is deleted at the end"
+		dir, fate = scratch, "which is deleted at the end"
+	}
+	// Each process has a secret of its own, since a copy of its directory knows its nodes' ports.
+	secret := filepath.Join(scratch, "secret")
+	if err := transport.WriteSecret(secret); err != nil {
+		return err
 	}
 	// The nodes outlive the gateway, which finishes its commands when it is stopped.
 	lifetime, stopNodes := context.WithCancel(context.WithoutCancel(ctx))
@@ -51,9 +59,9 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	defer stop()
 	context.AfterFunc(lifetime, stop)
 
-	seed, err := startDevCluster(serving, lifetime, nodes, dir)
+	seed, err := startDevCluster(serving, lifetime, nodes, dir, secret)
 	if err == nil {
-		err = c.serve(serving, seed, fate)
+		err = c.serve(serving, seed, secret, fate)
 	} else if c.Dir != "" && errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w\nPart of %s is probably missing or damaged. Delete all of it to start empty", err, c.Dir)
 	}
@@ -65,14 +73,15 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 }
 
 // startDevCluster returns a seed, once every shard takes writes.
-func startDevCluster(ctx, lifetime context.Context, nodes *errgroup.Group, dir string) (string, error) {
+func startDevCluster(ctx, lifetime context.Context, nodes *errgroup.Group, dir, secret string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	var seeds []string
+	founding := admin.InitOptions{Shards: devShards, Machines: cluster.ReplicationFactor, NoStandbys: true, SoleSeed: true}
 	for i := range cluster.ReplicationFactor {
 		name, serving := fmt.Sprint("node-", i+1), make(chan string, 1)
-		config := nodeConfig(filepath.Join(dir, name), "127.0.0.1:0", "", log)
+		config := nodeConfig(filepath.Join(dir, name), "127.0.0.1:0", secret, log)
 		config.Node.Seeds, config.Node.Memory = seeds, budget.ForNode(devNodeMemory)
 		config.Node.Machine = cluster.Machine{Name: name, Pool: cluster.PoolID(name), Zone: "dev", Release: version()}
 		config.Serving = func(addr string) {
@@ -88,20 +97,23 @@ func startDevCluster(ctx, lifetime context.Context, nodes *errgroup.Group, dir s
 		case <-ctx.Done():
 			return "", ctx.Err()
 		}
+		if store.HasAside(config.Dir) {
+			founding.Refusal = fmt.Errorf("the data in %s is damaged, and no copy of it can be read. Delete all of it to start empty", dir)
+		}
 	}
-	client, err := admin.Connect(seeds[:1], "")
+	client, err := admin.Connect(seeds[:1], secret)
 	if err != nil {
 		return "", err
 	}
-	if _, err := client.Init(ctx, admin.InitOptions{Shards: devShards, Machines: len(seeds), NoStandbys: true, SoleSeed: true}); err != nil {
+	if _, err := client.Init(ctx, founding); err != nil {
 		return "", err
 	}
 	return seeds[0], client.AwaitFounding(ctx)
 }
 
-func (c *devCommand) serve(ctx context.Context, seed, fate string) error {
+func (c *devCommand) serve(ctx context.Context, seed, secret, fate string) error {
 	var g gatewayCommand
-	if _, err := kong.Must(&g).Parse([]string{"--seed", seed, "--zone=dev", "--allow-flush", "--tick=never", "--log-level=warn"}); err != nil {
+	if _, err := kong.Must(&g).Parse([]string{"--seed", seed, "--secret-file", secret, "--zone=dev", "--allow-flush", "--tick=never", "--log-level=warn"}); err != nil {
 		return err
 	}
 	g.Listen = net.JoinHostPort(c.Bind, fmt.Sprint(c.Port))

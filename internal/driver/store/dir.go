@@ -74,6 +74,12 @@ func (d *Dir) SetAside() (string, error) {
 	return aside, errors.Join(syncDir(d.fs, d.fs.PathDir(aside)), syncDir(d.fs, d.path))
 }
 
+// HasAside reports whether data has been set aside in a node's directory.
+func HasAside(path string) bool {
+	_, err := os.Stat(vfs.Default.PathJoin(path, asideName))
+	return err == nil
+}
+
 // data returns the path of something in the node's data.
 func (d *Dir) data(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path, dataName}, names...)...)

@@ -36,6 +36,8 @@ type InitOptions struct {
 	NoStandbys bool
 	// SoleSeed says that the seeds name one node, so that there are no others to listen for.
 	SoleSeed bool
+	// Refusal, if set, is returned in place of founding a cluster.
+	Refusal error
 	// Waiting, if set, is told each time their number changes.
 	Waiting func(machines int)
 }
@@ -51,6 +53,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 	switch {
 	case err != nil:
 		return cluster.Spec{}, err
+	case d.Spec.ID == 0 && options.Refusal != nil:
+		c.release(ctx, spec.ID, d)
+		return cluster.Spec{}, options.Refusal
 	case d.Spec.ID == 0:
 		spec = options.specFor(spec.ID, len(machinesOf(d)))
 		// By its id, so that a repeat cannot reach another node and found a second cluster.
