@@ -85,7 +85,8 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	if spot {
 		var parsed struct{ Time time.Time }
 		_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
-		if !word.Doomed || !word.Deadline.Equal(parsed.Time) {
+		removedFirst := word.Untimed && word.Lasting && word.Deadline.Before(parsed.Time.Add(-a.dater.ahead))
+		if !word.Doomed || (!word.Deadline.Equal(parsed.Time) && !removedFirst) {
 			a.dater.doom(&word, parsed.Time)
 			return word, nil // asking for the rest could delay the notice
 		}
@@ -102,7 +103,7 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	case !word.Lasting:
 		word = Word{Hint: word.Hint}
 	case !word.Doomed:
-		word.Doomed, word.Deadline = true, time.Now().Add(longestNotice)
+		word.Doomed, word.Untimed, word.Deadline = true, true, time.Now().Add(longestNotice)
 		return word, err
 	}
 	hint, hintErr := a.hint(ctx)

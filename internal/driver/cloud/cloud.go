@@ -33,6 +33,8 @@ type Word struct {
 	Ahead time.Duration
 	// Dated means that the cloud has named Deadline, but not its own time, so that Ahead is not known.
 	Dated bool
+	// Untimed means that the cloud has named no time, so that Deadline is counted from when the notice was seen.
+	Untimed bool
 	// Lasting means that Deadline is only the earliest time, so that the notice is never a stale one.
 	Lasting bool
 	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.

@@ -34,6 +34,8 @@ type Config struct {
 	NewEvaluator func() eval.Evaluator
 	// Tasks, if set, serves each connection from DialTask. It must return once the context ends.
 	Tasks func(context.Context, net.Conn, Host)
+	// Locked, if set, is called once Dir exists and is this process's alone.
+	Locked func()
 	// Serving, if set, is told the address of each node that starts.
 	Serving func(addr string)
 	Log     *slog.Logger
@@ -87,6 +89,9 @@ func (s *Server) Run(ctx context.Context) error {
 		return err
 	}
 	defer dir.Close()
+	if s.config.Locked != nil {
+		s.config.Locked()
+	}
 	if s.volatile = inMemory(s.config.Dir); s.volatile {
 		s.config.Log.Warn("--dir is in memory, so a reboot loses this node's copies, and a power cut of several nodes loses saved writes: outside a trial, use a disk", "dir", s.config.Dir)
 	}
