@@ -12,15 +12,18 @@ import (
 
 // cloudFlags say which metadata service a process may ask. Without them it asks none.
 type cloudFlags struct {
-	Cloud       string `placeholder:"aws|gcp|azure" help:"Cloud whose metadata service gives the machine's zone, and a node's reclamation notices."`
+	Cloud       string `placeholder:"aws|gcp|azure|none" help:"Cloud whose metadata service gives the machine's zone, and a node's reclamation notices."`
 	MetadataURL string `name:"metadata-url" placeholder:"URL" help:"Address of the metadata service, if not the cloud's usual one."`
 }
 
 func (c *cloudFlags) checkCloud() error {
+	if c.Cloud == "none" {
+		c.Cloud = ""
+	}
 	u, err := url.Parse(c.MetadataURL)
 	switch {
 	case c.Cloud != "" && c.provider(0) == nil:
-		return fmt.Errorf("--cloud must be aws, gcp or azure, not %q", c.Cloud)
+		return fmt.Errorf("--cloud must be aws, gcp, azure or none, not %q", c.Cloud)
 	case c.MetadataURL == "":
 	case c.Cloud == "":
 		return errors.New("--metadata-url needs --cloud")

@@ -96,10 +96,14 @@ func TestPackagedSettings(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := parseWith(t, string(config), "node"); err != nil {
-		t.Error(err)
+	placed := []string{"node", "--pool=p", "--zone=z"}
+	if c, err := parseWith(t, string(config), placed...); err != nil || c.Node.check() == nil {
+		t.Errorf("a node that would hear no notices may start, or: %v", err)
 	}
-	uncommented := strings.NewReplacer("# ", "# ", "#", "").Replace(string(config))
+	if c, err := parseWith(t, string(config), append(placed, "--cloud=none")...); err != nil || c.Node.check() != nil {
+		t.Errorf("with no cloud: %v, %v", err, c.Node.check())
+	}
+	uncommented := strings.NewReplacer("# ", "# ", "#", "", "choose-one", "aws").Replace(string(config))
 	if c, err := parseWith(t, uncommented, "node"); err != nil || c.Node.Cloud != "aws" || c.Node.check() != nil {
 		t.Errorf("%+v, %v", c.Node, err)
 	}

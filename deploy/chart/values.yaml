@@ -8,12 +8,12 @@ cloud: ""
 imagePullSecrets: []
 # The Secret with cluster.secret, gateway.secret, http.password and users.acl.
 secret: spotkv
-# Whether an installation founds the cluster. To `helm template` and Argo CD every run is one, so there turn this off after the first.
+# Whether `helm install` founds the cluster. `helm template` and Argo CD never do.
 found: true
 
 # Nodes on spot machines, one on each. Their data lasts as long as their pods.
 spot:
-  # Lower this by one at a time, since Kubernetes stops all the surplus at once.
+  # A cut by more than one is refused, since Kubernetes stops all the surplus at once.
   replicas: 12
   # They run only on machines with the label spotkv-pool, and spread evenly over its values.
   nodeSelector: {}

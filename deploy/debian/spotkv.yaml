@@ -11,8 +11,9 @@ node:
   dir: /var/lib/spotkv/data
   listen: 127.0.0.1:7000
   http: 127.0.0.1:7001
-  # Either name the cloud, or give the pool and zone.
-  #cloud: aws
+  # Whose metadata service gives the notices: aws, gcp or azure. The node does not start until you choose.
+  # With none, only SIGTERM gives notice, and you must give the pool and zone.
+  cloud: choose-one
   #pool: m7gd.large/use1-az1
   #zone: use1-az1
   # Keep this under three fifths of the machine's memory: an overloaded node can take a quarter more.

@@ -25,12 +25,13 @@ resource "aws_security_group" "machines" {
     }
   }
   dynamic "ingress" {
-    for_each = [6379, 7001]
+    # The HTTP port has no TLS, so its password is kept off the clients' networks.
+    for_each = { 6379 = var.client_cidrs, 7001 = distinct(concat(var.ssh.cidrs, var.monitoring_cidrs)) }
     content {
       protocol    = "tcp"
-      from_port   = ingress.value
-      to_port     = ingress.value
-      cidr_blocks = var.client_cidrs
+      from_port   = ingress.key
+      to_port     = ingress.key
+      cidr_blocks = ingress.value
       self        = true # the load balancer
     }
   }

@@ -80,6 +80,23 @@ resource "aws_autoscaling_group" "pool" {
   }
 }
 
+# A type that leaves spot_types takes three pools with it at once, so the plan fails while any of them has a machine.
+data "aws_autoscaling_groups" "existing" {}
+
+data "aws_autoscaling_group" "dropped" {
+  for_each = setsubtract(
+    [for group in data.aws_autoscaling_groups.existing.names : group if can(regex("^${var.name}-[a-z0-9]+[.][a-z0-9-]+-[0-2]$", group))],
+    [for pool in keys(local.pools) : "${var.name}-${pool}"],
+  )
+  name = each.key
+  lifecycle {
+    postcondition {
+      condition     = self.desired_capacity == 0
+      error_message = "This would destroy ${each.key} with its data. Add any new types first. Then run spotkv drain on its machines, and scale it to 0."
+    }
+  }
+}
+
 output "seeds" {
   description = "For --seed."
   value       = local.common.seed

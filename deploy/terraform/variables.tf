@@ -40,8 +40,14 @@ variable "ssh" {
 }
 
 variable "client_cidrs" {
-  description = "Who may reach the gateways, and the HTTP port of every machine."
+  description = "Who may reach the gateways."
   type        = list(string)
+}
+
+variable "monitoring_cidrs" {
+  description = "Who may reach the HTTP port of every machine, besides the operators."
+  type        = list(string)
+  default     = []
 }
 
 variable "spot_types" {

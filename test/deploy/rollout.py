@@ -1,6 +1,6 @@
 """Installs the chart, replaces every pod by an upgrade, and then asks to evict all nodes at once, as a consolidation might. Start it with `run`.
 
-Right: no saved write is lost, every pod ends by itself within its grace period, and evictions go one at a time.
+Right: no saved write is lost, every pod ends by itself within its grace period, and evictions and cuts of spot.replicas go one at a time.
 With MB and MBIT set, there is so much data, and nodes copy at that rate.
 Control: nodes are ready as soon as they have joined, so that pods go without waiting for the copies.
 """
@@ -73,6 +73,10 @@ def story():
     values = ["--set", f"cloud=none,spot.replicas={SPOT},onDemand.replicas={ON_DEMAND},gateway.replicas={GATEWAYS}", "--set-json", f"spot.args={flags},onDemand.args={flags}"]
     k8s.helm("install", "spotkv", CHART, *values, "--set", "image=spotkv:1")
     settle("installation")
+    spot = f"/apis/apps/v1/namespaces/{NAMESPACE}/deployments/spotkv-spot"
+    for path, replicas in itertools.product((spot, spot + "/scale"), (0, SPOT - 2, SPOT - 1, SPOT + 5)):
+        allowed = k8s.call("PATCH", path + "?dryRun=All", {"spec": {"replicas": replicas}}) is not None
+        expect(allowed == (replicas >= SPOT - 1), f"a change from {SPOT} to {replicas} spot pods at {path} was {'allowed' if allowed else 'refused'}")
     client, stop = ServiceClient(k8s, password), threading.Event()
     saved = save(client, {f"cart:{i}": os.urandom(10_000) for i in range(MB * 100)})
 

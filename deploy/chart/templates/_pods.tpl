@@ -92,6 +92,11 @@ spec:
         {{- if ne (required "set cloud to aws, gcp, azure or none" .root.Values.cloud) "none" }}
         - --cloud={{ .root.Values.cloud }}
         {{- end }}
+        {{- if and $spot (eq .root.Values.cloud "gcp") }}
+        # At a preemption GKE kills an ordinary pod after 15 s, whatever its grace period.
+        - --gcp-notice=15s
+        - --term-notice=15s
+        {{- end }}
         {{- if $spot }}
         # The disk is the machine's. Compaction needs a share of what is requested.
         - --capacity-mb={{ mul .own.diskGB 768 }}

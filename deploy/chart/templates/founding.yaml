@@ -1,5 +1,6 @@
-{{- /* An upgrade must never found an empty cluster in place of one that is down. */ -}}
-{{- if and .Values.found .Release.IsInstall }}
+{{- /* Only a first installation founds, or an empty cluster could take the place of one that is down.
+To `helm template` and Argo CD every run is an installation. They can look nothing up, which tells them apart. */ -}}
+{{- if and .Values.found .Release.IsInstall (lookup "v1" "ServiceAccount" .Release.Namespace "") }}
 {{- $it := dict "root" . "role" "founding" "own" .Values.gateway }}
 apiVersion: batch/v1
 kind: Job

@@ -34,6 +34,49 @@ run "defaults" {
     condition     = strcontains(base64decode(aws_instance.seed[0].user_data_base64), "ON_DEMAND=true") && strcontains(base64decode(aws_launch_template.spot["m6gd.large"].user_data), "ON_DEMAND=false")
     error_message = "Only the seeds are on demand."
   }
+  assert {
+    condition     = strcontains(base64decode(aws_launch_template.spot["m6gd.large"].user_data), "SPOTKV_NAME=")
+    error_message = "A fence needs a name that is not an address."
+  }
+  assert {
+    condition     = [for rule in aws_security_group.machines.ingress : rule.from_port if try(contains(rule.cidr_blocks, "10.0.0.0/16"), false)] == [6379]
+    error_message = "Clients reach only the gateways' port."
+  }
+}
+
+run "dropping_a_type_with_machines" {
+  command = plan
+  variables {
+    spot_types = ["m6gd.large", "m7gd.large"]
+  }
+  override_data {
+    target = data.aws_autoscaling_groups.existing
+    values = { names = ["spotkv-m6gd.large-0", "spotkv-r6gd.large-0"] }
+  }
+  override_data {
+    target = data.aws_autoscaling_group.dropped
+    values = { desired_capacity = 2 }
+  }
+  expect_failures = [data.aws_autoscaling_group.dropped]
+}
+
+run "dropping_an_emptied_type" {
+  command = plan
+  variables {
+    spot_types = ["m6gd.large", "m7gd.large"]
+  }
+  override_data {
+    target = data.aws_autoscaling_groups.existing
+    values = { names = ["spotkv-gateways", "spotkv-m6gd.large-0", "spotkv-r6gd.large-0", "spotkv-other-r6gd.large-0"] }
+  }
+  override_data {
+    target = data.aws_autoscaling_group.dropped
+    values = { desired_capacity = 0 }
+  }
+  assert {
+    condition     = keys(data.aws_autoscaling_group.dropped) == ["spotkv-r6gd.large-0"]
+    error_message = "Only this cluster's dropped pools count."
+  }
 }
 
 run "too_few_pools" {

@@ -1,0 +1,18 @@
+# The defaults of the chart, the package and the module could lose data
+
+**Found by** model testers, by reading and from a Terraform plan. None was seen on a real cloud.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a total loss, Argo CD would found an empty cluster | To a renderer every run is an installation | The job is rendered only where `lookup` works, as in `helm install` | `test/deploy/run` |
+| A large cut of `spot.replicas` stopped all surplus pods at once | No disruption budget covers that | An admission policy refuses a cut by more than one | `test/deploy/rollout.py` |
+| The package's node heard no notices | It started with a pool and zone, and no cloud | Its settings do not start a node until `cloud` is chosen. `none` is a choice | `TestPackagedSettings` |
+| Replacing `spot_types` planned to destroy all nine groups | Each group is keyed by its type | The plan fails while a dropped group has machines | `layout.tftest.hcl` |
+| `FENCE_NAME` was an address | No boot script named the node | The module's and the manual's give the instance's id | `layout.tftest.hcl` |
+| Every client could reach the HTTP port, which has no TLS | One list of addresses served both ports | It is open to operators and `monitoring_cidrs` | `layout.tftest.hcl` |
+
+**What else was weighed.** A check in the chart's templates would miss Argo CD and `kubectl scale`. A package that guesses its cloud would ask a metadata service unbidden. `prevent_destroy` would also bar removing an empty group.
+
+**Cost.** Each needs a step of some operators, which the changelog lists.
+
+**What is left.** Cuts by one in quick succession are not refused. The module has no setting for TLS.
