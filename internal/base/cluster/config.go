@@ -59,6 +59,8 @@ type Config struct {
 	// Sealed means that every write was saved before the shard was parked, so
 	// that it may serve reads with fewer than three voters.
 	Sealed bool `json:"sealed,omitempty"`
+	// Owed is the index of a sealed shard's last write, if that still waited for a machine that outlasts the voters. It needs Format7.
+	Owed uint64 `json:"owed,omitempty"`
 	// Skipped has the ids that each recovery leapt over, the latest last.
 	Skipped IDRanges `json:"skipped,omitempty"`
 	// Depth says which hashes the shard owns: see Spec.Hashes. A split is the change that raises it. It needs Format6.

@@ -34,7 +34,7 @@ const Format6 Format = 6
 //
 //   - an exchange's place within one entry's keyspace events
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
-//   - the absent nodes of a configuration
+//   - a configuration's absent nodes and owed write
 //   - transactions that carry each script's source once
 //   - the commands _doubt and _recovery, the atlas's nameplates, restores of some hashes by the nodes, and the refusal of older programs' backups
 //   - the record of a cut-over, and the command _cutover

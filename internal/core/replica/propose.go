@@ -47,7 +47,7 @@ func (l *leader) answerSaved() {
 		}
 	}
 	if l.kept < l.saved {
-		l.kept = max(l.kept, keptUpTo(l))
+		advanceKept(l)
 	}
 	l.serving.Saved(l.kept)
 }

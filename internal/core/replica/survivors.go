@@ -60,10 +60,22 @@ type survivors struct {
 	pledged uint64
 }
 
-// survivorsOf yields those of the deadline that takes the third voter, and of each later one. There is none while fewer are doomed.
+// firstPeril returns the first deadline that may take all who have some unanswered write, or noDeadline.
+// Those that saved it may have been demoted since, or the shard sealed. The write is no safer for that.
+func firstPeril(l *leader) cluster.Millis {
+	switch c := l.config(); {
+	case c.Sealed && l.kept < c.Owed:
+		return l.r.host.deadline(l.r.host.self())
+	case l.peril != 0:
+		return min(l.peril, thirdDeadline(l))
+	}
+	return thirdDeadline(l)
+}
+
+// survivorsOf yields those of that deadline, and of each later one.
 func survivorsOf(l *leader) iter.Seq[survivors] {
 	return func(yield func(survivors) bool) {
-		for due := thirdDeadline(l); due != noDeadline; {
+		for due := firstPeril(l); due != noDeadline; {
 			s, next := survivorsPast(l, due)
 			if due = next; !yield(s) {
 				return
@@ -136,15 +148,28 @@ func (s *survivors) hold() uint64 {
 	return max(s.durable, s.pledged)
 }
 
-// keptUpTo returns how much of the saved log may be answered.
-func keptUpTo(l *leader) uint64 {
-	kept := l.saved
-	if !l.config().Sealed {
-		for s := range survivorsOf(l) {
+// advanceKept finds how much of the saved log may be answered. A sealed shard's later entries hold no write.
+func advanceKept(l *leader) {
+	kept, peril := l.saved, noDeadline
+	for s := range survivorsOf(l) {
+		if c := l.config(); !c.Sealed || s.hold() < c.Owed {
 			kept = min(kept, s.hold())
 		}
+		peril = min(peril, s.due)
 	}
-	return kept
+	if l.kept, l.peril = max(l.kept, kept), 0; l.kept < l.saved {
+		l.peril = peril
+	}
+}
+
+// listOwed completes a configuration that is about to be proposed.
+func listOwed(l *leader, next *cluster.Config) {
+	if next.Sealed && !l.config().Sealed && l.r.host.Format >= cluster.Format7 {
+		next.Owed = l.serving.LastWrite()
+	}
+	if !next.Sealed || l.kept >= next.Owed {
+		next.Owed = 0
+	}
 }
 
 // shortenCatchUps tells each survivor that lacks more log than the shard is worth to fetch the shard instead.

@@ -32,7 +32,7 @@ func (l *ledger) diskHolders(e entryID) []cluster.NodeID {
 func (w *world) checkCustody(leader *replica.Replica, e entryID) {
 	l, config := w.ledger(leader.Shard()), leader.Config()
 	holders := l.diskHolders(e)
-	if config.Sealed || slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return !leader.KnowsDoomed(id) }) {
+	if slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return !leader.KnowsDoomed(id) }) {
 		return
 	}
 	for _, member := range config.Members {

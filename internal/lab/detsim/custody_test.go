@@ -139,6 +139,27 @@ func TestNoWriteIsSavedWhileTheSurvivorsDiskStalls(t *testing.T) {
 	})
 }
 
+// Writes wait for the machine that stays, whose disk hangs, while the shard does without the voters that go first.
+func TestAWriteGoesOnWaitingWhenItsVotersAreDemoted(t *testing.T) {
+	for name, c := range map[string]struct {
+		first int
+		ahead time.Duration
+	}{"three are left": {2, 3500 * time.Millisecond}, "the shard is sealed": {3, 5 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			inStory(t, func(t *testing.T, s *stage) {
+				last := s.followers[3]
+				s.withhold(wire.Offer)
+				s.takeWithNotice(shortNotice, s.machinesWhere(func(m *machine) bool { return m.replicas[s.shard] == nil })...)
+				s.takeWithNotice(shortNotice, s.followers[:c.first]...)
+				s.takeWithNotice(time.Minute, s.machinesWhere(func(m *machine) bool { return m != last && m.deadline == 0 })...)
+				s.pass(shortNotice - c.ahead)
+				last.health.hung = true
+				s.writeUntilAlone(t, last)
+			})
+		})
+	}
+}
+
 // The only machine that stays crashes with its new copy, and is dropped.
 func TestADroppedSurvivorIsMissedForTheWholeWave(t *testing.T) {
 	const notice = time.Minute
