@@ -11,6 +11,9 @@ type Notifying struct {
 	Body []byte
 }
 
+// EventsDropped stands in the place of events that found no room. It has the form of an event for no channel.
+const EventsDropped = "\x00\x00\x00\x00"
+
 // EntryEvents are the Effects.Events of one entry. A shard's entries have rising pairs of term and index, also across a recovery.
 type EntryEvents struct {
 	Term, Index uint64

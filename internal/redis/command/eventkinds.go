@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -72,24 +73,40 @@ func (k Keyspace) EventKinds() (EventKinds, error) {
 	return EventKinds(v.Int), err
 }
 
-// SetEventKinds changes it in every shard. All those of one root have one exchange, since a child inherits its parent's.
+// SetEventKinds changes it in every shard. Of several callers at once, the one that is last at the first shard wins:
+// each ends only when it has brought the others in line with that shard, and finds it unchanged.
 func (k Keyspace) SetEventKinds(kinds EventKinds) error {
-	var last cluster.HashRange
-	set := func(shard cluster.Range) error {
-		exchange := exchangeTags[k.Map().Root(shard.Shard)%Exchanges]
-		_, err := k.Ask(shard.HashRange, true, Args{[]byte("_notify"), strconv.AppendUint(nil, uint64(kinds), 10), exchange})
-		return err
+	first, err := k.setOtherShards(kinds)
+	if err == nil {
+		err = cluster.Cover(k.Map, first, func(shard cluster.Range) error { return k.setShard(shard, kinds) })
 	}
-	if err := k.eachShard(func(shard cluster.Range) error {
+	for settled := false; err == nil && !settled; {
+		spread := kinds
+		if _, err = k.setOtherShards(spread); err == nil {
+			kinds, err = k.EventKinds()
+			settled = kinds == spread
+		}
+	}
+	return err
+}
+
+// setOtherShards leaves the first shard out, and returns its hashes.
+func (k Keyspace) setOtherShards(kinds EventKinds) (first cluster.HashRange, err error) {
+	err = k.eachShard(func(shard cluster.Range) error {
 		if shard.First == 0 {
-			last = shard.HashRange
+			first = shard.HashRange
 			return nil
 		}
-		return set(shard)
-	}); err != nil {
-		return err
-	}
-	return cluster.Cover(k.Map, last, set)
+		return k.setShard(shard, kinds)
+	})
+	return first, err
+}
+
+// setShard gives all shards of one root one exchange, since a child inherits its parent's.
+func (k Keyspace) setShard(shard cluster.Range, kinds EventKinds) error {
+	exchange := exchangeTags[k.Map().Root(shard.Shard)%Exchanges]
+	_, err := k.Ask(shard.HashRange, true, Args{[]byte("_notify"), strconv.AppendUint(nil, uint64(kinds), 10), exchange})
+	return err
 }
 
 // tellEventKinds is "_notifying".
@@ -114,7 +131,17 @@ func (k EventKinds) through(exchange []byte) *eval.Notifying {
 	return &eval.Notifying{Kinds: uint16(k), To: cluster.Hash(exchange), Body: Body(Args{[]byte("_events"), exchange})}
 }
 
+// MayHaveEvents reports whether a subscriber of the topic could get any.
+func (t Topic) MayHaveEvents() bool {
+	wild := strings.IndexAny(t.Name, `*?[\`)
+	return isEventChannel(t.Name) || (t.Kind == Pattern && wild >= 0 && slices.ContainsFunc(eventPrefixes, func(prefix string) bool {
+		return strings.HasPrefix(prefix, t.Name[:wild])
+	}))
+}
+
+var eventPrefixes = []string{"__keyspace@", "__keyevent@"}
+
 // isEventChannel reports whether events may be published on a channel. They come through any exchange.
 func isEventChannel(name string) bool {
-	return strings.HasPrefix(name, "__keyspace@") || strings.HasPrefix(name, "__keyevent@")
+	return slices.ContainsFunc(eventPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }

@@ -19,9 +19,10 @@ import (
 //	log        a list of the latest messages that had an audience
 //	bells      one for each Listener, with the number of its latest message. Each message names the one before, for each of its listeners
 //	sources    one for each shard that sends its keyspace events here, with how far those have come
+//	drops      a row that is written whenever one of those shards had to drop events
 //
 // So a message costs in proportion to the gateways that want it, a gateway watches one row, and a gap always shows.
-const ofChannels, ofPatterns, ofLog, ofBell, ofSource = 'c', 'p', 'l', 'b', 's'
+const ofChannels, ofPatterns, ofLog, ofBell, ofSource, ofDrops = 'c', 'p', 'l', 'b', 's', 'd'
 
 const (
 	// ListenEvery is how often a gateway renews its bell. Its subscribers count for countedLife after that, and get messages for bellLife.
@@ -115,9 +116,9 @@ type exchange struct {
 // bell is absent if its listener has left, or has not renewed it.
 type bell struct {
 	head
-	listener Listener
-	latest   uint64
-	changed  bool
+	listener       Listener
+	latest, serial uint64
+	changed        bool
 }
 
 func openExchange(x *request, hash uint64) *exchange {
@@ -142,7 +143,10 @@ func (e *exchange) bellOf(l Listener) *bell {
 	at, known := slices.BinarySearchFunc(e.bells, l, func(b *bell, l Listener) int { return cmp.Compare(b.listener, l) })
 	if !known {
 		b := &bell{head: e.load(binary.BigEndian.AppendUint64([]byte{ofBell}, uint64(l))...), listener: l}
-		b.latest, _ = binary.Uvarint(b.payload)
+		r := codec.NewReader(b.payload)
+		if b.latest = r.Uint(); r.More() {
+			b.serial = r.Uint()
+		}
 		e.bells = slices.Insert(e.bells, at, b)
 	}
 	return e.bells[at]
@@ -234,7 +238,9 @@ func (e *exchange) commit() error {
 	}
 	for _, b := range e.bells {
 		if b.changed {
-			b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest)
+			if b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest); b.serial != 0 {
+				b.payload = codec.AppendUints(b.payload, b.serial)
+			}
 			e.x.saveUntil(&b.head, b.expiry)
 		}
 	}

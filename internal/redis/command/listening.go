@@ -2,13 +2,14 @@ package command
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
-// This file is what a gateway asks of an exchange. Each of its commands has one argument, which begins with a Tuning.
+// This file is what a gateway asks of an exchange. The first argument of each command begins with a Tuning. A second has its Serial.
 
 const (
 	// hearBytes is about the most that one read of messages returns, unless the first is larger.
@@ -23,6 +24,10 @@ type Tuning struct {
 	Listener Listener
 	// Heard is the number of the last message that it has.
 	Heard uint64
+	// Checked asks for the News' Serial and Dropped. It needs cluster.Format7.
+	Checked bool
+	// Serial is that of the News after its last write, or zero if it relies on none.
+	Serial uint64
 }
 
 // Interest is how many of a gateway's clients subscribe to a topic.
@@ -33,26 +38,54 @@ type Interest struct {
 
 // News is an exchange's answer to a listener.
 type News struct {
-	// Whole means that the exchange knew the listener, and that no message after Heard is known to be gone.
+	// Whole means that the exchange knew the listener and all its writes, and that no message after Heard is known to be gone.
 	Whole bool
 	// Latest is the number of the listener's last message.
 	Latest uint64
 	// Refused are the places of the interests that there was no room for.
 	Refused  []int
 	Messages []Message
+	// Serial rises with each of the listener's writes. Dropped changes whenever keyspace events were lost, and is zero long after.
+	Serial, Dropped uint64
+	checked         bool
 }
 
 func (t Tuning) encode() []byte {
 	return codec.AppendUints(nil, t.Exchange, uint64(t.Listener), t.Heard)
 }
 
-func readTuning(r *codec.Reader) Tuning { return Tuning{r.Uint(), Listener(r.Uint()), r.Uint()} }
+func (t Tuning) body(name string, first []byte) []byte {
+	args := Args{[]byte(name), first}
+	if t.Checked {
+		args = append(args, codec.AppendUints(nil, t.Serial))
+	}
+	return Body(args)
+}
+
+// readTuning takes a reader of a command's first argument.
+func readTuning(r *codec.Reader, args Args) Tuning {
+	t := Tuning{Exchange: r.Uint(), Listener: Listener(r.Uint()), Heard: r.Uint(), Checked: len(args) > 2}
+	if t.Checked {
+		t.Serial, _ = binary.Uvarint(args[2])
+	}
+	return t
+}
+
+// newsFor begins an answer. An exchange that was recovered from an older copy may lack a listener's last writes.
+func (e *exchange) newsFor(t Tuning) News {
+	b := e.bellOf(t.Listener)
+	n := News{Whole: b.exists() && b.latest >= t.Heard && b.serial >= t.Serial, Latest: b.latest, checked: t.Checked}
+	if t.Checked {
+		n.Dropped = e.load(ofDrops).stamp
+	}
+	return n
+}
 
 // WatchBody returns a watch for a message after Heard.
 func (t Tuning) WatchBody() []byte { return Body(Args{[]byte("_ready"), []byte("_rung"), t.encode()}) }
 
 // HearBody returns a read of the messages after Heard.
-func (t Tuning) HearBody() []byte { return Body(Args{[]byte("_hear"), t.encode()}) }
+func (t Tuning) HearBody() []byte { return t.body("_hear", t.encode()) }
 
 // ListenBody returns a write that sets some interests, and renews the listener's bell or else removes it. It may be repeated.
 func (t Tuning) ListenBody(interests []Interest, stays bool) []byte {
@@ -60,11 +93,15 @@ func (t Tuning) ListenBody(interests []Interest, stays bool) []byte {
 	for _, i := range interests {
 		b = codec.AppendBytes(codec.AppendUints(b, uint64(i.Subscribers), uint64(i.Kind)), []byte(i.Name))
 	}
-	return Body(Args{[]byte("_listen"), b})
+	return t.body("_listen", b)
 }
 
 func (n *News) encode() []byte {
-	b := codec.AppendUints(nil, codec.Flag(n.Whole), n.Latest, uint64(len(n.Refused)))
+	b := codec.AppendUints(nil, codec.Flag(n.Whole)|codec.Flag(n.checked)<<1, n.Latest)
+	if n.checked {
+		b = codec.AppendUints(b, n.Serial, n.Dropped)
+	}
+	b = codec.AppendUints(b, uint64(len(n.Refused)))
 	for _, at := range n.Refused {
 		b = codec.AppendUints(b, uint64(at))
 	}
@@ -81,7 +118,11 @@ func ReadNews(reply []byte) (News, error) {
 		return News{}, err
 	}
 	r := codec.NewReader(v.Text)
-	n := News{Whole: r.Bool(), Latest: r.Uint()}
+	flags := r.Uint()
+	n := News{Whole: flags&1 != 0, checked: flags&2 != 0, Latest: r.Uint()}
+	if n.checked {
+		n.Serial, n.Dropped = r.Uint(), r.Uint()
+	}
 	for range r.Count(1) {
 		n.Refused = append(n.Refused, int(r.Uint()))
 	}
@@ -94,7 +135,7 @@ func ReadNews(reply []byte) (News, error) {
 // rung is "_rung". The bell is the only row that it reads.
 func rung(x *request, args Args) error {
 	r := codec.NewReader(args[1])
-	t := readTuning(&r)
+	t := readTuning(&r, args)
 	e := exchange{x: x, hash: t.Exchange}
 	b := e.bellOf(t.Listener)
 	return cmp.Or(e.err, x.boolean(!b.exists() || b.latest != t.Heard))
@@ -103,10 +144,10 @@ func rung(x *request, args Args) error {
 // hear is "_hear". It goes back from the listener's latest message, and so reads no other's.
 func hear(x *request, args Args) error {
 	r := codec.NewReader(args[1])
-	t := readTuning(&r)
+	t := readTuning(&r, args)
 	e := openExchange(x, t.Exchange)
 	b := e.bellOf(t.Listener)
-	news, size, last := News{Latest: b.latest}, 0, e.latest()
+	news, size, last := e.newsFor(t), 0, e.latest()
 	number, gone := b.latest, last-uint64(e.log.ordered())
 	for number > max(t.Heard, gone) && number <= last && e.log.err() == nil {
 		e.log.each(0, int(number-gone), true, func(element []byte) bool {
@@ -123,7 +164,7 @@ func hear(x *request, args Args) error {
 	if err := cmp.Or(e.err, e.log.err(), x.holding(size)); err != nil {
 		return err
 	}
-	if news.Whole = b.exists() && number == t.Heard; !news.Whole {
+	if news.Whole = news.Whole && number == t.Heard; !news.Whole {
 		news.Messages = nil
 	}
 	slices.Reverse(news.Messages)
@@ -135,10 +176,14 @@ func (m *Message) size() int { return sliceBytes + len(m.Channel) + len(m.Payloa
 // listen is "_listen".
 func listen(x *request, args Args) error {
 	r := codec.NewReader(args[1])
-	t, stays := readTuning(&r), r.Bool()
+	t, stays := readTuning(&r, args), r.Bool()
 	e := openExchange(x, t.Exchange)
 	b := e.bellOf(t.Listener)
-	news := News{Whole: b.exists() && b.latest >= t.Heard, Latest: b.latest}
+	news := e.newsFor(t)
+	if t.Checked && (news.Whole || t.Serial == 0) { // otherwise the gap shows again, in case this reply is lost
+		news.Serial = b.serial + 1
+	}
+	b.serial = news.Serial
 	if b.exists() && (!r.More() || x.random().IntN(tidyChannels) == 0) {
 		e.trim(b.expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
 		e.tidy()

@@ -90,9 +90,15 @@ func (in *intake) step(e *exchange, entries []eval.EntryEvents) (done bool) {
 	return true
 }
 
-// publishEvent reads one that events.emit has written.
+// publishEvent reads one that events.emit has written, or eval.EventsDropped.
 func (e *exchange) publishEvent(r *codec.Reader) {
 	kinds, db, name, key := EventKinds(r.Uint())*byKey, r.Uint(), r.Bytes(), r.Bytes()
+	if kinds == 0 && e.x.Format >= cluster.Format7 {
+		if drops := e.load(ofDrops); e.err == nil {
+			drops.kind = stringKind
+			e.x.saveUntil(&drops, e.x.Now.Add(parcelMemory))
+		}
+	}
 	if e.x.work++; kinds&byKey != 0 {
 		e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name})
 	}

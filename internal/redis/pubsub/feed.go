@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -31,6 +32,8 @@ type feed struct {
 	// saved are the members whose change a write has carried. It takes effect once the message savedAfter has been heard.
 	saved      []change
 	savedAfter uint64
+	// dropped is the last News.Dropped.
+	dropped uint64
 
 	// known means that the exchange has its bell, and rung that this may have a later message than Heard.
 	known, rung    bool
@@ -149,6 +152,7 @@ func (f *feed) step() {
 	if f.busy || f.hub.feeds[f.Exchange] != f {
 		return
 	}
+	f.Checked = o.Format() >= cluster.Format7
 	mustWrite := len(f.changed) > 0 || (f.known && (len(f.topics) == 0 || o.Mono() >= f.renewAt))
 	switch {
 	case f.known && f.rung && (f.wrote || !mustWrite || len(f.saved) > 0):
@@ -213,6 +217,9 @@ func (f *feed) write() {
 	}
 	stays, saved, began := len(f.topics) > 0, false, f.hub.options.Mono()
 	f.busy, f.wrote, f.known, f.changed = true, true, f.known && stays, fifo.Drop(f.changed, len(topics))
+	if !f.known {
+		f.Serial = 0
+	}
 	f.call(router.Call{Write: true, Body: f.ListenBody(interests, stays)}, func(reply []byte) bool {
 		news, err := command.ReadNews(reply)
 		if saved = err == nil; !saved || !stays {
@@ -223,8 +230,8 @@ func (f *feed) write() {
 				c.refused = c.refused || c.stage == joining
 			}
 		}
-		if !f.known {
-			news.Whole, f.Heard = true, news.Latest
+		if f.Serial = news.Serial; !f.known {
+			news.Whole, f.Heard, f.dropped = true, news.Latest, news.Dropped
 		}
 		f.saved, f.savedAfter, f.renewAt = slices.Concat(changes...), news.Latest, began+command.ListenEvery
 		f.take(&news)
@@ -256,8 +263,12 @@ func (f *feed) forgetIfUnused(t *topic) {
 // take hands out the messages that have come.
 func (f *feed) take(news *command.News) {
 	if !news.Whole {
-		f.cutOffAll()
-		f.Heard, f.savedAfter, f.renewAt = news.Latest, 0, 0
+		f.cutOff(func(*member) bool { return true })
+		f.Heard, f.Serial, f.savedAfter, f.renewAt = news.Latest, 0, 0, 0
+	}
+	if news.Dropped != 0 && news.Dropped != f.dropped {
+		f.cutOff(func(m *member) bool { return m.MayHaveEvents() })
+		f.dropped = news.Dropped
 	}
 	f.settle()
 	audiences := map[*topic][]*member{}
@@ -270,13 +281,14 @@ func (f *feed) take(news *command.News) {
 	f.rung = f.Heard != news.Latest
 }
 
-// cutOffAll is for a gap. Nothing says whose messages were in it.
-func (f *feed) cutOffAll() {
+// cutOff is for a gap, which may have had messages for some members.
+func (f *feed) cutOff(concerned func(*member) bool) {
 	var all []*subscription
 	for _, t := range f.topics {
 		for e := t.members.Front(); e != nil; e = e.Next() {
-			m, _ := e.Value.(*member)
-			all = append(all, m.subscription)
+			if m, _ := e.Value.(*member); concerned(m) {
+				all = append(all, m.subscription)
+			}
 		}
 	}
 	slices.SortFunc(all, byAge)

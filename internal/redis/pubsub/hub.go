@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -19,6 +20,7 @@ type Options struct {
 	// Session must be random and new for each Hub.
 	Session uint64
 	Submit  func(...router.Call)
+	Format  func() cluster.Format
 	Mono    func() time.Duration
 	After   func(time.Duration, func())
 	// Fence holds the gateway's later writes to an exchange back until it is lifted, so that no message overtakes a subscription.

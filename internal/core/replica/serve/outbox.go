@@ -17,7 +17,7 @@ import (
 // So an event is published once, after it is saved, and no write waits for another shard. See journal/keyspace-events.md.
 
 const (
-	// maxOutboxBytes bounds a shard's unsent events. Further ones are dropped.
+	// maxOutboxBytes bounds a shard's unsent events. Further ones are dropped, and their exchange is told so.
 	maxOutboxBytes = 4 << 20
 	// parcelBytes is the size at which a parcel takes no further entry's events.
 	parcelBytes = 32 << 10
@@ -117,6 +117,8 @@ type forwarding struct {
 	resendAt, pause time.Duration
 	// dropped counts the writes whose events found no room, since that was last logged.
 	dropped int
+	// marked is the last entry that has eval.EventsDropped, and sent the last that has been in a parcel. One mark serves until it is sent.
+	marked, sent uint64
 }
 
 // note logs what a write or the sweep has to say.
@@ -128,7 +130,9 @@ func (w *forwarding) note(e *eval.Effects) {
 	// Large replies keep their half of the node's reservation.
 	if size := l.tip.Outbox.memory() + len(e.Events); size > maxOutboxBytes || (size > budget.SmallBytes && l.front.remembered() > int(l.front.Memory.Remembered)/2) {
 		change.Events = nil
-		w.dropped++
+		if w.dropped++; w.marked <= w.sent {
+			change.Events, w.marked = []byte(eval.EventsDropped), l.last+1
+		}
 	}
 	w.log(change)
 }
@@ -158,7 +162,7 @@ func (w *forwarding) send() {
 	if n == 0 {
 		return
 	}
-	if w.resendAt != 0 {
+	if w.sent = max(w.sent, unsent[n-1].Index); w.resendAt != 0 {
 		delete(f.exchanges, outbox.To)
 	}
 	to, known := f.exchanges[outbox.To]
