@@ -54,6 +54,12 @@ func TestWatchMutants(t *testing.T) {
 	}
 }
 
+func TestDroppedEventsMutant(t *testing.T) {
+	t.Parallel()
+	simulated("TestDroppedEventsCloseTheirSubscribers", "misses events in silence").
+		catch(t, edit{"core/replica/serve/outbox.go", "w.marked <= w.sent", "w.marked == 0"})
+}
+
 func TestParcelFloorMutant(t *testing.T) {
 	t.Parallel()
 	simulated("TestAParcelsFloorBarsNoErrand", "does not serve").

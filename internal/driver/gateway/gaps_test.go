@@ -70,3 +70,20 @@ func TestTwoConfigSetsLeaveOneSetting(t *testing.T) {
 		}
 	})
 }
+
+func TestAFieldsExpiryIsToldThoughAWriteComesBeforeTheSweep(t *testing.T) {
+	withClients(t, commandtest.NewCluster(1), Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		sub, writer := dial().block("config set notify-keyspace-events Kx$", "subscribe __keyspace@0__:h"), dial()
+		sub.expect("+OK", "*[$subscribe $__keyspace@0__:h 1]")
+		for _, write := range []string{"hset h a 2", "hincrby h b 1", "hdel h c", "del h", "ping"} {
+			writer.block("del h", "hset h a 1 b 1 c 1", "hpexpire h 1 fields 2 a b").block(write)
+			if write != "ping" {
+				sub.expect("*[$message $__keyspace@0__:h $hexpired]")
+			}
+			if writer.block("set h end"); write != "hdel h c" && write != "del h" { // a field that had expired was left
+				sub.expect("*[$message $__keyspace@0__:h $hexpired]")
+			}
+			sub.expect("*[$message $__keyspace@0__:h $set]")
+		}
+	})
+}

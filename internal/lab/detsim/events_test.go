@@ -22,12 +22,11 @@ type timeouts struct {
 	byEvent channel
 }
 
-// startEvents has each key set once, alone or across shards, and some of the lifetimes lengthened.
-func (s *depot) startEvents() *timeouts {
+func (s *depot) turnEventsOn() {
 	kinds, _ := command.ParseEventKinds([]byte("K$x"))
 	for _, shard := range s.shards() {
 		done, g := false, s.gateways[0]
-		body := command.Body(command.Words("_notify", fmt.Sprint(uint16(kinds)), fmt.Sprintf("(exchange %d)", shard)))
+		body := command.Body(command.Words("_notify", fmt.Sprint(uint16(kinds)), fmt.Sprintf("(exchange %d)", shard%command.Exchanges)))
 		if !s.await(time.Minute, func() bool {
 			coordinated{g.router, g.process}.Submit(router.Call{To: g.router.Map().Start(shard), Write: true, Body: body, Done: func(r router.Result) { done = done || string(r.Body) == resp.OK }})
 			s.pass(100 * time.Millisecond)
@@ -36,6 +35,11 @@ func (s *depot) startEvents() *timeouts {
 			fail("a healthy cluster does not answer", "_notify")
 		}
 	}
+}
+
+// startEvents has each key set once, alone or across shards, and some of the lifetimes lengthened.
+func (s *depot) startEvents() *timeouts {
+	s.turnEventsOn()
 	t := &timeouts{depot: s}
 	for n := range gateways {
 		s.subscribe(s.newCaller(n), &t.byEvent, "psubscribe __keyspace@0__:timeout:*", false)

@@ -46,11 +46,16 @@ func setAlarm(x *request, at cluster.Millis, id ownerID, keyRow []byte) {
 	if id == (ownerID{}) && x.read(&h) != nil {
 		return
 	}
-	added, stored := x.AddedBytes, x.StoredBytes
 	h.kind, h.expiry = stringKind, at.Add(alarmLife)
-	x.putHead(&h)
+	putExcused(x, &h)
 	x.Alarm = cluster.Earliest(x.Alarm, at)
-	x.ExcusedBytes, x.StoredBytes = x.ExcusedBytes+x.AddedBytes-added, stored // or a full machine would refuse lifetimes
+}
+
+// putExcused stores a head that a full machine takes too, since it must not refuse lifetimes.
+func putExcused(x *request, h *head) {
+	added, stored := x.AddedBytes, x.StoredBytes
+	x.putHead(h)
+	x.ExcusedBytes, x.StoredBytes = x.ExcusedBytes+x.AddedBytes-added, stored
 }
 
 // findAlarmed is FindGarbage for the keys whose alarms are due. It sets Alarm to the time of the next.

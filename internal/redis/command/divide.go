@@ -62,6 +62,8 @@ func (v *divider) namesUpper(key []byte) bool {
 	}
 	var named []byte
 	switch h := parseHead(key); {
+	case h.isArming():
+		return true
 	case h.class == garbageRows && len(h.name) == queuedNameLen:
 		named = cluster.AppendRowPrefix(nil, binary.BigEndian.Uint64(h.name[idLen:]))
 	case h.class == stagedRows && len(h.name) > alarmKeyOffset && h.name[0] == ofAlarm:

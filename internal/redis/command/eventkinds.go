@@ -119,7 +119,7 @@ func setEventKinds(x *request, args Args) error {
 		return ErrOldNodes
 	}
 	x.Notifying = EventKinds(kinds).through(args[2])
-	return cmp.Or(err, x.ok())
+	return cmp.Or(err, beginArming(x, EventKinds(kinds)&^EventKinds(x.Notify)), x.ok())
 }
 
 // SettingOf returns what SetEventKinds leaves in the shards of some root.

@@ -23,6 +23,8 @@ type keyChange struct {
 	wasExpiry cluster.Millis
 	// fewer means that it has lost members.
 	fewer bool
+	// lostLapsed means that fields which had expired before the command are gone with it, so that the sweep will not find them.
+	lostLapsed bool
 	// aside, if not empty, is an event that the row does not show. The change is then nothing else.
 	aside string
 }
@@ -40,8 +42,9 @@ func (e events) note(h *head) {
 	if c.fewer = !h.exists(); c.was.family() == hashKind && h.kind.family() == hashKind {
 		c.fewer = storedFields(&h.record) < storedFields(old)
 	}
-	x.keyChanges = append(x.keyChanges, c)
 	due, wasDue := h.alarmDue(), old.alarmDue()
+	c.lostLapsed = c.was == timedHash && wasDue != 0 && wasDue <= x.Now && (h.lostLapsed || due == 0 || due > x.Now)
+	x.keyChanges = append(x.keyChanges, c)
 	if due == 0 || (wasDue > x.Now && wasDue <= due) || EventKinds(x.Notify)&expiredEvents == 0 {
 		return
 	}
@@ -175,6 +178,8 @@ var replacing = []string{"rename", "copy", "restore", "restore-asking"}
 func (e events) tell(c *keyChange, spec *Spec, args Args) {
 	if c.lapsed {
 		e.tellLapse(c)
+	} else if c.lostLapsed {
+		e.emit(c, expiredEvents, "hexpired")
 	}
 	if spec.Has(internal) || (c.was == absent && !c.key.exists()) {
 		return

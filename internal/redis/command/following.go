@@ -236,6 +236,9 @@ func enterPact(x *request, args Args) error {
 	}
 	if x.Door = eval.Shuts; asked.Stage == Open {
 		x.Door = eval.Opens
+		if err := beginArming(x, EventKinds(x.Notify)); err != nil {
+			return err
+		}
 	}
 	asked.Runner = max(asked.Runner, own.Runner)
 	follower{x}.store(&h, asked.encode())

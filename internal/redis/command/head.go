@@ -84,7 +84,9 @@ type head struct {
 	hash  uint64
 	class class // keyRows for a key of any database
 	db    DB
-	name  []byte
+	// lostLapsed means that a field which had expired has been dropped since the row was stored.
+	lostLapsed bool
+	name       []byte
 
 	stored record // what the row holds, expired or not
 	size   int    // of the row, or zero if there is none
@@ -294,7 +296,7 @@ func (x *request) settle(h *head, size int) {
 			events{x}.note(h)
 		}
 	}
-	h.stored, h.size = h.record, size
+	h.stored, h.size, h.lostLapsed = h.record, size, false
 }
 
 // put and delete are the only writers of rows. They take the size of the old row.

@@ -247,7 +247,7 @@ func (c *collection) drop(name []byte) bool {
 		return false
 	}
 	if c.hasLapsed(name) {
-		c.lapsed--
+		c.lapsed, c.lostLapsed = c.lapsed-1, true
 	}
 	if c.rows[valuePart] > 0 {
 		c.deleteRow(valuePart, name, len(old))

@@ -184,6 +184,8 @@ func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 	case h.db != 0 && g.Shared == nil:
 		g.Shared = x.sharedWith(&h) // the last of its fields has expired meanwhile
 		return false
+	case h.isArming() && !s.arm(&h):
+		return false
 	case h.class == garbageRows && len(h.name) >= idLen:
 		hash := h.hash
 		if len(h.name) == queuedNameLen {

@@ -18,6 +18,8 @@ type alarms struct {
 	from []byte
 	// rested is when it may look again, so that keys which expire close together share an entry.
 	rested time.Duration
+	// found are the keys of those that the last look found due, and that are still there.
+	found []eval.Garbage
 }
 
 func (a *alarms) note(at cluster.Millis, row []byte) {
@@ -35,11 +37,13 @@ func (s *sweep) noteAlarm(at cluster.Millis) {
 	}
 }
 
-// alarmAt returns when to look at the alarms, or a time after the next upkeep.
+// alarmAt returns when to take a step for the alarms, or a time after the next upkeep.
 func (s *sweep) alarmAt() time.Duration {
 	f := s.leader.front
-	if s.alarms.next == 0 || !s.leader.mayWrite() {
+	if (s.alarms.next == 0 && len(s.alarms.found) == 0) || !s.leader.mayWrite() {
 		return f.now + SlowInterval
+	} else if len(s.alarms.found) > 0 {
+		return f.now
 	}
 	return max(f.now+s.alarms.next.Sub(s.leader.shardTime()), s.alarms.rested)
 }
@@ -71,7 +75,7 @@ func (t *alarmTask) finish(call *eval.Call) {
 	if s.alarms.note(call.Alarm, t.found.Next); call.Alarm == 0 || call.Alarm > call.Now {
 		s.alarms.rested = s.leader.front.now + LazyInterval
 	}
-	s.found, s.inQueue = t.found.Garbage, true
+	s.alarms.found = t.found.Garbage
 	s.endStep()
 }
 

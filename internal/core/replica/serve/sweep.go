@@ -42,6 +42,8 @@ const (
 	slow
 	// quick has garbage at hand, or needs the space.
 	quick
+	// alarmed has expiries to tell of.
+	alarmed
 	// owed is in debt.
 	owed
 	paces
@@ -74,6 +76,8 @@ type sweep struct {
 	// the queue if inQueue is set, and the last of its pass over the keys if endsPass is.
 	found             []eval.Garbage
 	inQueue, endsPass bool
+	// forAlarms means that the last step was for the alarms, which have garbage of their own.
+	forAlarms bool
 	// rich means that the last look at the keys found much.
 	rich bool
 	// debt is the bytes of growth that no step has paid for.
@@ -149,7 +153,9 @@ func (s *sweep) pace() pace {
 		return resting
 	case s.inDebt():
 		return owed
-	case len(s.found) > 0 || s.queuePending() || s.alarmAt() <= l.front.now:
+	case s.alarmAt() <= l.front.now:
+		return alarmed
+	case len(s.found) > 0 || s.queuePending():
 		return quick
 	case !s.keysPending() || (s.from == nil && l.front.now-s.finished < sweepRest):
 		return resting

@@ -28,11 +28,11 @@ func (s *sweep) startStep() {
 
 func (s *sweep) resumeStep() {
 	l := s.leader
-	switch {
+	switch s.forAlarms = s.alarmAt() <= l.front.now && (!s.forAlarms || !s.inDebt()); {
 	case l.shard.leader != l:
-	case len(s.found) > 0:
+	case len(*s.inHand()) > 0:
 		s.startRemoval(0)
-	case s.alarmAt() <= l.front.now && (!s.inQueue || !s.inDebt()):
+	case s.forAlarms:
 		l.shard.offload(&l.jobs, &alarmTask{searchTask: searchTask{sweep: s}}, eval.Light)
 	// The queue comes first, but in debt one that keeps filling takes turns with the keys.
 	case s.queuePending() && (!s.inQueue || !s.inDebt() || !s.keysPending()):
@@ -46,6 +46,14 @@ func (s *sweep) resumeStep() {
 		s.begun = true
 		l.shard.offload(&l.jobs, &searchTask{sweep: s, Search: eval.Search{From: s.from}}, eval.Light)
 	}
+}
+
+// inHand returns the garbage that the step under way is for.
+func (s *sweep) inHand() *[]eval.Garbage {
+	if s.forAlarms {
+		return &s.alarms.found
+	}
+	return &s.found
 }
 
 // randomRow returns a place in the shard.
@@ -170,7 +178,7 @@ type removalTask struct {
 func (s *sweep) startRemoval(latched time.Duration) {
 	l := s.leader
 	t := &removalTask{sweep: s, latched: cmp.Or(latched, l.front.now)}
-	for i, g := range s.found {
+	for i, g := range *s.inHand() {
 		if i > 0 && (l.held(g.Row) || l.held(g.Shared)) {
 			t.passed = append(t.passed, g)
 			continue
@@ -214,16 +222,17 @@ func (t *removalTask) finish(call *eval.Call) {
 		} else {
 			s.note(&call.Effects) // it may have passed a locked key over
 		}
+		s.debt = min(s.debt, debt) // the alarms that it sets are no growth
 		// Deleted collections pay in full, as a client's deletions do. If expired keys did,
 		// each pass could last as long as the one before, and then some.
-		if s.found = slices.Concat(t.passed, t.garbage); !s.inQueue {
+		if *s.inHand() = slices.Concat(t.passed, t.garbage); !s.inQueue && !s.forAlarms {
 			s.debt, s.rich = debt, s.rich || removed >= richRows || freed >= richBytes
 			s.pay(freed)
 		}
 		s.endStep()
 		l.proposeIfFull()
 		// Those who write to a busy hash may add more in their turn than one step removes.
-		if s.inDebt() && len(t.passed) == 0 && len(s.found) > 0 && (l.front.now-t.latched < sweepTurn || s.pressed()) {
+		if s.inDebt() && len(t.passed) == 0 && len(*s.inHand()) > 0 && (l.front.now-t.latched < sweepTurn || s.pressed()) {
 			s.running = true
 			s.startRemoval(t.latched)
 		}
