@@ -33,6 +33,7 @@ const Format6 Format = 6
 // refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
 //
 //   - an exchange's place within one entry's keyspace events
+//   - the count of writes in a listener's bell, and an exchange's row for dropped events
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
 //   - a configuration's absent nodes and owed write
 //   - transactions that carry each script's source once
