@@ -10,7 +10,7 @@
 A model tester showed that on real processes (`test/faults/d3_carrier_replaced.py`): 8 and 12 of 12 shards had no copy.
 
 **Fix.** One function says whether a copy may be deleted, for its leader, its planner and its own node (`membership.Keeping`): only once the shard saves writes without it, and has a whole copy on a machine without a notice.
-Until then a replaced, doomed voter stays a learner, and goes on offering the shard. It no longer bars its pool from a rescue. This replaced three comparisons of deadlines.
+Until then a replaced, doomed voter stays a learner, and goes on offering the shard. It does not bar its pool from the first copy that stays. This replaced three comparisons of deadlines.
 
 **Cost.** Doomed machines keep replaced copies, and get their entries, for longer.
 

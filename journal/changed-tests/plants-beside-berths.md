@@ -1,4 +1,4 @@
-# Three planted bugs and a recovery's answer, after the fixes to rescues
+# Tests that changed with the fixes to rescues
 
 | What | Change | Why |
 |---|---|---|
@@ -6,3 +6,4 @@
 | Plant "a shard leaves its anchor behind" | The same test must print "a shard keeps a learner" | The shard now takes its anchor back, so the bug shows as moves without end |
 | Plant "writes wait for a new copy only once it has caught up" | The edit leaves such a copy out of the survivors | The old edit now refuses writes, which loses none |
 | `TestARecoveryMakesAChildInThePlaceOfAHollowOne` | Expects the key from before the split, and no longer an empty shard | A hollow replica keeps its rows |
+| `test/faults/parked_home_locks.py` | Founds with `--cell-machines 0`. Its faults, load and verdict are the same | Its set-up needs a parked cell, and with growth on the other cell now rescues that |

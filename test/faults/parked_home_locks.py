@@ -10,7 +10,7 @@ from lib import *
 def story():
     fleet = Fleet()
     fleet.spot(range(1, 11), pools=5)
-    fleet.found(4, "--cells", 2)
+    fleet.found(4, "--cells", 2, "--cell-machines", 0)  # or the other cell would rescue the shards
     client = fleet.gateway()
     need(within(30, lambda: format_of(client) >= 3), "the cluster is not at format 3")
     keys = fleet.key_of_each_shard(4)

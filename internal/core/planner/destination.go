@@ -161,7 +161,10 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 // leader goes by, whatever the table says of its members.
 func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 	for i := range s.config.Members {
-		if member := &s.config.Members[i]; member.Node == m.ID || (member.Pool == m.Pool && !vacated.Has(i) && !member.Retired) {
+		member := &s.config.Members[i]
+		// A replaced voter stays until some copy lasts, so it must not be in the way of the first.
+		lends := vacated.Has(i) || (member.Retired && s.safe == 0 && s.nodes[i].Doomed() && m.cond != leaving)
+		if member.Node == m.ID || (member.Pool == m.Pool && !lends) {
 			return false
 		}
 	}
