@@ -33,6 +33,9 @@ The four have the same disks and no marks in both runs, and hear the same. If th
 | Keep both, and have a start on the mark tell a few witnesses, and one without it ask nearly all | It also drops the premise, though it would outlast a zone in a cell of six to eight. In one of five the two sets cannot share two witnesses |
 | A farewell, so that A and B know that E cannot count without them | The only one that costs no other run, and it mends only the fourth row. It is a new case in which two doubtful voters count, on the word of others, and was judged too great a risk to writes for that |
 
+[Better witnesses](orderly-stop-then-zone.md) would let a cell of six leave records after `SIGTERM` too. That was left out: it would then need four of its machines back even without a reboot, and a cell of five would gain nothing.
+A crash of the processes in these runs needs `recover` as well.
+
 **Cost.** The shard waits for the machine, or for `recover --accept-data-loss`, which loses nothing unless two disks really are old.
 
 **Test.** `test/faults/clean_stop_then_loss.py`, which is expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".

@@ -1,4 +1,4 @@
-# A hub kept electing a candidate that could not hear it (open)
+# A hub kept electing a candidate that could not hear it
 
 **Found by** playing `TestManyCutsAmongVotersCostNoRequest` with 2,000 seeds in place of 300. Only seed 1558 fails.
 
@@ -7,6 +7,8 @@
 **Cause.** A voter heard the former leader, which could not hear it, and passed on its requests for votes (`takesOn` in `replica/hub.go`). That candidate won six terms in a row. Each time it stepped down at once, without giving its log to that voter.
 Meanwhile the anchor, which reached a majority, had too short a log. The seed passes if the anchor does not [wait for its team](hub-waits-for-the-team.md) at all.
 
-**Fix.** None yet. A hub could take on only a candidate that has lately answered it. That has not been tried.
+**Fix.** A hub pings a stalled candidate, and takes it on only if it has answered since the hub lost its leader. Nothing else was tried.
 
-**Test.** None that runs by itself. Raise the test's seeds to see it; a change of timing may move it to another seed.
+**Cost.** A ping for each such request, while a shard has no leader.
+
+**Test.** `TestAHubHelpsOnlyACandidateThatHearsIt`. Of the first 6,000 seeds of the test that found it, 1558 and 4329 failed before, and none afterwards.

@@ -70,8 +70,10 @@ func (e *election) takesOn(m *wire.ShardMessage) bool {
 	if h.term != m.Term {
 		h.term, h.stalled, h.client = m.Term, 0, 0
 	}
-	if h.stalled&candidate == 0 {
+	// Its requests show only that it can be heard, and it cannot give its log to a voter that it does not hear.
+	if p := e.r.host.Roster.Get(e.r.nodeOf(m.From)); h.stalled&candidate == 0 || !p.AnsweredSince(e.since) {
 		h.stalled |= candidate
+		e.r.host.Out.Control(p.Contact(), &wire.Ping{})
 		return false
 	}
 	h.client = m.From
