@@ -8,6 +8,9 @@
 
 **Fix.** All three also look at other cells' [berths](rescues-stop-at-the-border.md), and take one if it avoids a third voter in a zone.
 
+A fresh seed then showed a loop: a cell of five pools dropped such a shard's standby to bring the guest home, would not crowd the zone after all, and built it again.
+It is now dropped only if its place keeps the spread (`TestAShardWithAGuestForItsZonesComesToRest`).
+
 **Cost.** Such a shard keeps a voter in another cell until its own has that zone.
 
 **Test.** `TestARepairKeepsTheZonesByAnotherCell`, with a planted bug.

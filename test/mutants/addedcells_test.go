@@ -34,6 +34,8 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/planner/next.go", "to == nil && s.lapsed&^vacated != 0", "false"}},
 		"old disks of a founded cell do not wait for the others": {simulated("TestOldDisksOfAFoundedCellReviveNoShard", "two leaders in one term"),
 			edit{"core/node/hearing.go", "growth.CellMachines > 0 &&", "growth.CellMachines < 0 &&"}},
+		"a standby makes way for a move that never comes": {simulated("TestAShardWithAGuestForItsZonesComesToRest", "never end"),
+			edit{"core/planner/handover.go", "o.keepsZones(from, s.nodes[first(s.standby)])", "true"}},
 		"salvaged copies stay in their cell": {simulated("TestCopiesAreSalvagedToAnotherCell", "was lost"),
 			edit{"core/node/guests.go", "g.seekHeirs(); ", ""}},
 		"an anchor that has been away is replaced like any guest": {simulated("TestAnAnchorInAnotherCellOutlastsARestart", "a restart costs anchors"),

@@ -234,7 +234,8 @@ func (h *handover) replaceGuest(s *shard) (best step) {
 			if best = (step{class: mending, order: o.order(to, s.idOf(i))}); p.fleet.open(to, s, o.safe) {
 				return best
 			}
-		case best.class == none && h.fit && !from.OnDemand && s.standby != 0 && h.pools <= cluster.ReplicationFactor && !s.anchored():
+		case best.class == none && h.fit && !from.OnDemand && s.standby != 0 && h.pools <= cluster.ReplicationFactor && !s.anchored() &&
+			o.keepsZones(from, s.nodes[first(s.standby)]):
 			best = step{class: mending, order: s.drop(s.standby)}
 		}
 	}

@@ -199,6 +199,22 @@ func TestARepairKeepsTheZonesByAnotherCell(t *testing.T) {
 	})
 }
 
+// The added cell's fifth pool can hold a standby, but as a voter that would be the third in its zone.
+func TestAShardWithAGuestForItsZonesComesToRest(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 9, 1, 8, func(w *world) {
+		w.setup.onDemand, w.setup.pools, w.setup.copyTime, w.setup.standbys = 0, 9, 200*time.Millisecond, true
+		w.foundAndSettle()
+		(&stage{world: w}).beginCell(t, 0, 1, 3, 4, 6)
+		w.pass(3 * time.Minute)
+		l := w.ledger(w.shards()[slices.IndexFunc(w.shards(), func(id cluster.ShardID) bool { return w.cellOf(id) == 1 })])
+		before := l.newest().Version
+		if w.pass(10 * time.Second); l.newest().Version != before {
+			t.Errorf("the moves never end: version %d has become %s", before, configText(l.newest()))
+		}
+	})
+}
+
 // No machine has room for one more shard.
 func TestSpareCopiesGiveWayToAnotherCell(t *testing.T) {
 	t.Parallel()
