@@ -192,3 +192,16 @@ func TestARemovedUsersIdleConnectionsAreClosed(t *testing.T) {
 		o.talk(renewed, "ping", "+PONG")
 	})
 }
+
+func TestAChangeOfRightsReachesEachCallOfAQueuedScript(t *testing.T) {
+	inOffice(t, commandtest.NewCluster(4), func(o *office) {
+		const script = "eval return(redis.acl_check_cmd('get','shop:lost')) 1 "
+		queue := func(second string) *peer {
+			return o.talk(o.shop(), "multi", "+OK", script+"shop:kept", "+QUEUED", script+second, "+QUEUED")
+		}
+		kept, lost := queue("shop:kept"), queue("shop:lost")
+		o.give("on >p ~shop:kept +@all")
+		o.talk(kept, script+"shop:kept", "+QUEUED", "exec", "*[nil nil nil]")
+		o.talk(lost, "exec", "-EXECABORT")
+	})
+}

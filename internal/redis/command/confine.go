@@ -2,9 +2,11 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -32,17 +34,17 @@ func (r *Rights) Confine(source []byte) []byte {
 	return slices.Concat([]byte(r.header), source)
 }
 
-// Recheck is Check for an encoded command that earlier rights allowed. It returns the command as these would have queued it.
-func (r *Rights) Recheck(earlier *Rights, encoded []byte) ([]byte, *Denial) {
-	args := firstIn(encoded)
-	inner := args
-	if o, _ := ParseOnce(args); Is(args[0], "once") && len(o.Command) > 0 {
-		inner = o.Command
+// Recheck is Check for a transaction's commands, which earlier rights allowed. It encodes them anew, as these would have queued them, and returns the first denial.
+func (r *Rights) Recheck(earlier *Rights, commands [][]byte, format cluster.Format) (anew Sources, denial *Denial) {
+	var queued Sources
+	for i, encoded := range commands {
+		args, _, _ := queued.read(encoded, nil)
+		if at := sourceAt(args); at > 0 {
+			args[at] = r.Confine(args[at][len(earlier.header):])
+		}
+		commands[i], denial = anew.Encode(args, format), cmp.Or(denial, r.Check(Lookup(args[0]), args))
 	}
-	if Lookup(inner[0]).Has(Script) && !strings.HasPrefix(Lookup(inner[0]).Name, "evalsha") {
-		inner[1] = r.Confine(inner[1][len(earlier.header):])
-	}
-	return Append(nil, args...), r.Check(Lookup(args[0]), args)
+	return anew, denial
 }
 
 // ScriptDenial returns what ended a script, if its reply says that that was a lack of rights. It does not name a key or channel.

@@ -1,11 +1,13 @@
 package command_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/scripting"
@@ -224,5 +226,18 @@ func TestARepeatHasItsTokensReplyInItsOwnPlace(t *testing.T) {
 		}
 		s.expect("*[+OK 1 2]", execWords(nil, "once u", "incr n", "incr n")...)
 		s.expect("*[1 2 +OK]", execWords(nil, "incr n", "incr n", "once u")...)
+	}
+}
+
+func TestTheRepeatOfATransactionInDoubtSaysSo(t *testing.T) {
+	order := execWords(nil, "once t", "incr n", "set {n}a b")
+	place := command.TokenRow(command.PlaceToken([]byte("t")), []byte("n"))
+	for _, doubted := range []rows.Span{cluster.AllHashes.Span(), {Lo: place, Hi: append(slices.Clone(place), 0)}} {
+		s := newShard(t)
+		s.expect("*[+OK 1 +OK]", order...)
+		if _, err := s.keyspace().DoubtTokens(cluster.AllHashes, doubted); err != nil {
+			t.Fatal(err)
+		}
+		s.expect("-"+string(command.ErrTokenInDoubt), order...)
 	}
 }

@@ -54,14 +54,21 @@ func (o *Once) recordPlace(x *request, token *head, reply []byte) error {
 	return err
 }
 
+func isInDoubt(record *head) bool { return bytes.Equal(record.payload, inDoubt(record.payload)) }
+
 // restorePlace moves the OK in a recorded reply to where this request has its ONCE.
 func (o *Once) restorePlace(x *request, token *head, reply []byte) error {
+	if isInDoubt(token) {
+		return nil
+	}
 	e := cutExecReply(reply)
 	from := uint64(e.lastOK)
 	if e.runs > 1 {
 		h, err := x.loadHead(tokenHead(PlaceToken(o.Token), token.hash))
 		if err != nil || len(h.payload) <= digestLen+1 { // an earlier release has left none
 			return err
+		} else if isInDoubt(&h) {
+			return ErrTokenInDoubt
 		}
 		from, _ = binary.Uvarint(h.payload[digestLen+1:])
 	}

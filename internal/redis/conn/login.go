@@ -75,9 +75,9 @@ func (c *session) become(user *acl.User, password acl.Digest, among *acl.Users) 
 		return
 	}
 	c.known.Store(true)
-	for i, queued := range c.tx.commands {
+	if len(c.tx.commands) > 0 {
 		var denial *command.Denial
-		if c.tx.commands[i], denial = user.Recheck(earlier.Rights, queued); denial != nil && !c.tx.doomed {
+		if c.tx.sources, denial = user.Recheck(earlier.Rights, c.tx.commands, c.shared.Backend.Format()); denial != nil && !c.tx.doomed {
 			c.tx.doomed = true
 			c.pipe.logDenial(denial, "multi")
 		}
