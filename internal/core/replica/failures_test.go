@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -67,15 +68,38 @@ func TestACommitThatFailsKeepsItsLocksAndIsTriedAgain(t *testing.T) {
 	}
 }
 
-func TestAParcelThatFailsGetsNoReceipt(t *testing.T) {
-	w := newStory(t)
+// firstParcel founds a shard with all events on, and returns the errand that has those of a write.
+func (w *world) firstParcel(write string) wire.Errand {
 	w.narrate("", "cluster 5 5")
 	setting := w.newRequest([]string{"_notify", "8191", "exchange"})
 	setting.Write = true
 	w.post(w.machines[0], setting)
-	w.narrate("SET a b: OK", "wait 50ms", "send 1 SET a b")
+	w.narrate(": OK", "wait 50ms", "send 1 "+write)
+	return w.machines[0].host.Serving.Errands()[0]
+}
+
+func TestAParcelIsTakenHoweverLongItsStepTakes(t *testing.T) {
+	w, write := newStory(t), []byte("MSET")
+	for i := range 3000 {
+		write = fmt.Appendf(write, " k%d v", i)
+	}
+	parcel := w.firstParcel(string(write))
+	m := w.machines[0]
+	front, jobs := m.host.Serving, m.jobs
+	// A light job finds that it needs a large one.
+	if front.TakeErrand(&parcel); !w.runUntil(time.Second, func() bool { return m.jobs == jobs+2 }) {
+		t.Fatal("it needed no large job")
+	}
+	w.narrate("", "stall workers 1", "wait 3s", "unstall workers 1", "wait 100ms")
+	if !slices.ContainsFunc(front.Errands(), func(e wire.Errand) bool { return e.Delivery.Received != 0 }) {
+		t.Error("its work was thrown away")
+	}
+}
+
+func TestAParcelThatFailsGetsNoReceipt(t *testing.T) {
+	w := newStory(t)
+	parcel := w.firstParcel("SET a b")
 	front := w.machines[0].host.Serving
-	parcel := front.Errands()[0]
 	receipted := func() bool {
 		front.TakeErrand(&parcel)
 		w.run(50 * time.Millisecond)

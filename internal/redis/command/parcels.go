@@ -99,7 +99,8 @@ func (e *exchange) publishEvent(r *codec.Reader) {
 			e.x.saveUntil(&drops, e.x.Now.Add(parcelMemory))
 		}
 	}
-	if e.x.work++; kinds&byKey != 0 {
+	e.x.work += 1 + len(e.patterns.payload)*len(key)/workBytes // a match counts nothing for a short pattern
+	if kinds&byKey != 0 {
 		e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name})
 	}
 	if kinds&byEvent != 0 {

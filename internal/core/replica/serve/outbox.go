@@ -201,13 +201,7 @@ func (w *forwarding) take(d *wire.Delivery) {
 			}
 		}
 	case d.Received == 0 && f.Memory.Waiting.Admits(f.room.waiting, parcelBytes):
-		const window = 256 << 16 // of stamps, after which the reply is forgotten
-		l.prepareWrite(f.inlineCall())
-		seq := f.call.Stamp
-		l.write(&request{
-			Request: wire.Request{Seq: seq, Floor: max(seq, window) - window, Shard: l.shard.id, Write: true, Deadline: l.shardTime().Add(WaitFor), Body: d.Body},
-			from:    parcelSession, arrived: f.now, delivery: d,
-		})
+		l.write(&request{Request: wire.Request{Shard: l.shard.id, Write: true, Body: d.Body}, from: parcelSession, arrived: f.now, delivery: d})
 	case d.Received > w.received:
 		if f.exchanges == nil {
 			f.exchanges = map[uint64]exchange{}
@@ -215,6 +209,14 @@ func (w *forwarding) take(d *wire.Delivery) {
 		f.exchanges[d.Exchange], w.received, w.resendAt, w.pause = exchange{d.Shard, d.Sender}, d.Received, 0, 0
 		w.send()
 	}
+}
+
+// renew gives a parcel's write a new number and deadline. To repeat it does no harm, so it is never too late, however long its step took.
+func (w *forwarding) renew(q *request) {
+	const window = 256 << 16 // of stamps, after which the reply is forgotten
+	l, call := w.leader, w.leader.front.inlineCall()
+	l.prepareWrite(call)
+	q.Seq, q.Floor, q.Deadline = call.Stamp, max(call.Stamp, window)-window, l.shardTime().Add(WaitFor)
 }
 
 // answerParcel sends the receipt for one that is saved to its end, or has its next step taken. A refusal is dropped.

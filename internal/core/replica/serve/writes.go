@@ -108,6 +108,8 @@ func (l *Leader) prepareRequest(q *request, call *eval.Call) (body []byte) {
 func (l *Leader) admitsWrite(q *request) bool {
 	if !q.Write {
 		return l.admitsReadAtEnd(q)
+	} else if q.delivery != nil {
+		l.forwarding.renew(q)
 	}
 	known, abandoned := l.tip.Recall(q.from, q.Seq)
 	// An empty write only bars those that its gateway gave up. Until a shard has logged one, that gateway cannot read their keys.
