@@ -1,11 +1,16 @@
 package mutants
 
-import "testing"
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+)
 
 // These bugs make a cluster differ from the server that it follows.
 func TestFollowingMutants(t *testing.T) {
 	t.Parallel()
 	const follow, shard = "ops/follow", "redis/command/following.go"
+	onRealServers := regexp.MustCompile("AnotherUse|LateFence|SlowCutOver")
 	once := catcher{follow, "^TestEachChangeAppliesOnceThroughKillsAndSplits$", "want"}
 	lifetimes := catcher{follow, "^TestNothingExpiresUntilTheClusterOpens$", "want"}
 	for name, m := range map[string]struct {
@@ -38,6 +43,9 @@ func TestFollowingMutants(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if _, err := exec.LookPath("valkey-server"); err != nil && *plant && onRealServers.MatchString(m.caughtBy.test) {
+				t.Skip("this needs valkey-server 9 on PATH")
+			}
 			m.caughtBy.catch(t, m.edit)
 		})
 	}

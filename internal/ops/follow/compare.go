@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -177,35 +179,53 @@ func (c *comparison) catchUp(ctx context.Context) (err error) {
 
 // atSource gives each master those of some keys that are its own.
 func (c *comparison) atSource(keys []key, do func(*conn, []key) error) error {
-	shares := make([][]key, len(c.families))
+	var masters []*conn
+	for _, f := range c.families {
+		masters = append(masters, f.master.conn)
+	}
+	return c.among(masters, keys, do)
+}
+
+// among is atSource over some connections, one for each part.
+func (c *comparison) among(masters []*conn, keys []key, do func(*conn, []key) error) error {
+	shares := make([][]key, len(masters))
 	for _, k := range keys {
 		part := c.partOf[k.slot()]
 		shares[part] = append(shares[part], k)
 	}
 	for i, share := range shares {
 		slices.SortFunc(share, func(a, b key) int { return int(a.db) - int(b.db) })
-		if err := do(c.families[i].master.conn, share); err != nil {
+		if err := do(masters[i], share); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// look compares some keys once, and brings the suspects up to date.
-func (c *comparison) look(ctx context.Context, keys []key) error {
+// look compares some keys once, and brings the suspects up to date. A first look reads both sides at once.
+func (c *comparison) look(ctx context.Context, keys []key, first bool) error {
+	var ours map[key]digest
 	theirs := make(map[key]digest, len(keys))
-	if err := c.atSource(keys, func(master *conn, share []key) error {
-		return master.dump(share, func(k key, e *command.Entry) error {
-			theirs[k] = digestOf(e)
-			return context.Cause(ctx)
-		})
-	}); err != nil {
-		return err
-	} else if err := c.catchUp(ctx); err != nil {
-		return err
+	var sides errgroup.Group
+	if !first {
+		sides.SetLimit(1)
 	}
-	ours, err := c.to.digests(ctx, keys)
-	if err != nil {
+	sides.Go(func() error {
+		if err := c.atSource(keys, func(master *conn, share []key) error {
+			return master.dump(share, func(k key, e *command.Entry) error {
+				theirs[k] = digestOf(e)
+				return context.Cause(ctx)
+			})
+		}); err != nil {
+			return err
+		}
+		return c.catchUp(ctx)
+	})
+	sides.Go(func() (err error) {
+		ours, err = c.to.digests(ctx, keys)
+		return err
+	})
+	if err := sides.Wait(); err != nil {
 		return err
 	}
 	for k, d := range theirs {
@@ -235,7 +255,7 @@ func (c *comparison) isDue(k key, d digest) bool {
 func (c *comparison) lookAgain(ctx context.Context, times int) error {
 	for range times {
 		for some := range slices.Chunk(slices.Collect(maps.Keys(c.suspects)), comparedKeys) {
-			if err := c.look(ctx, some); err != nil {
+			if err := c.look(ctx, some, false); err != nil {
 				return err
 			}
 		}
@@ -273,7 +293,7 @@ func (c *comparison) queue(ctx context.Context, keys []key, atLeast int) error {
 	if c.unseen = append(c.unseen, keys...); len(c.unseen) < atLeast {
 		return nil
 	}
-	err := c.look(ctx, c.unseen)
+	err := c.look(ctx, c.unseen, true)
 	if c.unseen = nil; time.Since(c.toldAt) > tellEvery {
 		c.toldAt = time.Now()
 		c.to.tellf("Compared %d keys.", c.Keys)
@@ -287,6 +307,14 @@ func (c *comparison) queue(ctx context.Context, keys []key, atLeast int) error {
 // all compares the source's keys, and those that only the cluster has.
 func (c *comparison) all(ctx context.Context) error {
 	c.Verdict = Verdict{Masters: c.Masters}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var search errgroup.Group
+	extras := make(chan key, comparedKeys)
+	search.Go(func() error {
+		defer close(extras)
+		return c.findExtras(ctx, extras)
+	})
 	for _, f := range c.families {
 		if err := f.master.scan(func(keys []key) error {
 			c.Keys += len(keys)
@@ -295,25 +323,49 @@ func (c *comparison) all(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.to.scan(ctx, func(keys []key) error {
-		var extra []key
-		if err := c.atSource(keys, func(master *conn, share []key) error {
-			return master.askEach(share, []string{"EXISTS"}, func(k key, replies []resp.Value) error {
-				if replies[0].Int == 0 {
-					extra = append(extra, k)
-				}
-				return nil
-			})
-		}); err != nil {
+	for k := range extras {
+		if err := c.queue(ctx, []key{k}, comparedKeys); err != nil {
 			return err
 		}
-		return c.queue(ctx, extra, comparedKeys)
-	}); err != nil {
+	}
+	if err := search.Wait(); err != nil {
 		return err
 	} else if err := c.queue(ctx, nil, 1); err != nil {
 		return err
 	}
 	return c.sift(ctx)
+}
+
+// findExtras sends the cluster's keys that the source lacks. It has connections of its own, which end with ctx.
+func (c *comparison) findExtras(ctx context.Context, extras chan<- key) error {
+	var masters []*conn
+	for _, addr := range c.Masters {
+		master, err := c.from.dial(ctx, addr)
+		if err != nil {
+			return err
+		}
+		masters = append(masters, master)
+	}
+	return c.to.scan(ctx, func(keys []key) error {
+		var found []key
+		err := c.among(masters, keys, func(master *conn, share []key) error {
+			return master.askEach(share, []string{"EXISTS"}, func(k key, replies []resp.Value) error {
+				if replies[0].Int == 0 {
+					found = append(found, k)
+				}
+				return nil
+			})
+		})
+		for len(found) > 0 && err == nil {
+			select {
+			case extras <- found[0]:
+				found = found[1:]
+			case <-time.After(watchPause): // or a server might close an idle connection
+				err = cmp.Or(atOnce(masters, func(master *conn) error { _, err := master.do("PING"); return err })...)
+			}
+		}
+		return err
+	})
 }
 
 // scan visits the cluster's keys, a page at a time.

@@ -330,3 +330,12 @@ func TestOpenBugASourceWithoutAFileOfSettingsTakesWritesAfterARestart(t *testing
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")
 }
+
+func TestAKeyThatOnlyTheClusterHasStopsACutOver(t *testing.T) {
+	t.Parallel()
+	b, source := newBench(t, 2), startValkey(t, "notify-keyspace-events EA")
+	source.do("set cart 1")
+	b.launch(&Follower{From: named(source), Events: true}).copied()
+	source.do("flushall") // which has no event
+	wantError(t, b.cutOver(named(source), true), `"cart"`)
+}
