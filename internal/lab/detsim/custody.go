@@ -28,11 +28,21 @@ func (l *ledger) diskHolders(e entryID) []cluster.NodeID {
 	return slices.Compact(holders)
 }
 
+// noteNotices ends a node's step. One that it hears within a step may come after that step's answers.
+func (w *world) noteNotices(m *machine, replicas []*replica.Replica) {
+	m.heardDoomed = m.heardDoomed[:0]
+	for _, other := range w.machines {
+		if other.deadline != 0 && len(replicas) > 0 && replicas[0].KnowsDoomed(other.id) {
+			m.heardDoomed = append(m.heardDoomed, other.id)
+		}
+	}
+}
+
 // checkCustody judges a write's first acknowledgement. A member that has no copy yet comes to owe the write.
-func (w *world) checkCustody(leader *replica.Replica, e entryID) {
+func (w *world) checkCustody(at *machine, leader *replica.Replica, e entryID) {
 	l, config := w.ledger(leader.Shard()), leader.Config()
 	holders := l.diskHolders(e)
-	if slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return !leader.KnowsDoomed(id) }) {
+	if slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return !leader.KnowsDoomed(id) || !slices.Contains(at.heardDoomed, id) }) {
 		return
 	}
 	for _, member := range config.Members {

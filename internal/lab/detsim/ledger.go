@@ -157,6 +157,7 @@ func (w *world) observe(m *machine) {
 		}
 	}
 	m.outbound.votes, m.outbound.acks = m.outbound.votes[:0], m.outbound.acks[:0]
+	w.noteNotices(m, replicas)
 }
 
 func (w *world) observeReplica(m *machine, r *replica.Replica) {
@@ -347,7 +348,7 @@ func (w *world) checkSaved(m *machine, shard cluster.ShardID, index uint64, fenc
 	if index > l.acked.index {
 		l.acked = entryID{index, term}
 		if s := m.replicas[shard]; s != nil {
-			w.checkCustody(s.replica, l.acked)
+			w.checkCustody(m, s.replica, l.acked)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type machine struct {
 	replicas map[cluster.ShardID]*sighting
 	outbound outbound
 	stopping bool
+	// heardDoomed are the machines whose notices its node knew of after its last step.
+	heardDoomed []cluster.NodeID
 }
 
 func (m *machine) up() bool { return m.process != nil }
