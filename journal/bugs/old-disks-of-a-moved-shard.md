@@ -23,10 +23,12 @@ Once that id was judged with its node, the followers gave the deleted member a n
 
 At first a node did not ask a cell that had no shards by its atlas. Images from the time in which that cell gathered machines then served stale reads. It now asks, but waits only 10 s, since such a cell may have no machine left.
 
+At first any planner spoke for its cell. By reading, a new machine that old disks had sent to the unreachable cell would then have vouched for them. A planner must now hear most of its cell.
+
 **What is left.** Images that are older than every machine which has the shard, started where none of those can be reached, see a plain power loss, and must serve. So do images that are most of their cell, if the rest are silent.
 A gateway that has never seen the later shard can then use them, until the cluster reaches them. If the former self changes its members more often than the true shard meanwhile, it passes for the later one.
 
-**Cost.** After a power loss everywhere, a shard waits until most of its cell is back. With added cells it also waits for their planners, which speak 3 s after they begin, and needs `recover` or a new machine there if a whole cell stays away.
+**Cost.** After a power loss everywhere, a shard waits until most of its cell is back. With added cells it also waits for their planners, which speak 3 s after they begin, and needs `recover` if half of any cell stays away.
 A start's question grows by a few bytes for each replica.
 
 **Test.** `TestOldDisksReviveNoShard` with "moved", "a running cell" and "a stopped cell", `TestAFormerSelfServesNoGatewayThatKnowsBetter`, `TestAFormerSelfIsDeletedInWhicheverCell` and

@@ -15,7 +15,7 @@ func TestRevivalMutants(t *testing.T) {
 		"three doubtful voters elect": {revives("down_to_three"),
 			edit{"base/cluster/tally.go", "2*toleratedOldDisks > all", "all <= 2"}},
 		"a silent cell vouches for a disk": {revives("moved"),
-			edit{"core/node/hearing.go", "return lead > 0", "return true"}},
+			edit{"core/node/hearing.go", "return lead > 0", "return (lead > 0 || true)"}},
 		"a silent other cell vouches for a disk": {revives("a_running_cell"),
 			edit{"core/node/hearing.go", " && s.unheardCells() == nil", ""}},
 		"a removed replica keeps its vote": {revives("a_running_cell"),

@@ -6,6 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/planner"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // Voters that have all started from their disks may all be on old ones, while their shard lives on other machines.
@@ -28,17 +29,17 @@ func (h *hearing) hear(from cluster.NodeID, r *wire.Recollection) {
 	h.machines[from], h.cells[r.Cell], h.planners[r.Cell] = true, h.cells[r.Cell] || r.ForCell, r.Planner
 }
 
-// mostOfCellHeard leaves out the machines that were given up or said that they would leave, unless they answer.
-func (s *inquiry) mostOfCellHeard() bool {
-	lead := 0
-	for _, p := range s.roster.Peers() {
-		if p == s.roster.Self() || s.heard.machines[p.ID] {
+// margin returns by how many a node and the machines that it has heard outnumber the rest of its cell.
+// That leaves out those that were given up, or said that they would leave.
+func margin(table *roster.Roster, heard func(*roster.Peer) bool) (lead int) {
+	for _, p := range table.Peers() {
+		if p == table.Self() || heard(p) {
 			lead++
 		} else if !p.Departing() {
 			lead--
 		}
 	}
-	return lead > 0
+	return lead
 }
 
 // unheardCells returns the other cells that may have taken over a shard of this node, and have yet to say so.
@@ -57,7 +58,10 @@ func (s *inquiry) unheardCells() (ids []cluster.CellID) {
 	return ids
 }
 
-func (s *inquiry) clusterHeard() bool { return s.mostOfCellHeard() && s.unheardCells() == nil }
+func (s *inquiry) clusterHeard() bool {
+	lead := margin(s.roster, func(p *roster.Peer) bool { return s.heard.machines[p.ID] })
+	return lead > 0 && s.unheardCells() == nil
+}
 
 // askPlanners asks those of the unheard cells. Any other machine there names its planner.
 func (s *inquiry) askPlanners(ask *wire.Progress) {
@@ -75,8 +79,11 @@ func (n *Node) onProgress(from cluster.NodeID, p *wire.Progress) {
 		return
 	}
 	own := n.currentPlanner()
+	// A new machine plans for a cell that is cut off from it, too.
+	forCell := own != nil && planner.KnowsItsCell(own) &&
+		margin(n.roster, func(p *roster.Peer) bool { return !p.Silent() && p.AnsweredSince(0) }) > len(n.cells.strangers())
 	n.tell(from, &wire.Recollection{
-		Run: p.Run, Batch: earlier, Cell: n.Self().Cell, Planner: n.roster.Contact(n.reporting.to), ForCell: own != nil && planner.KnowsItsCell(own),
+		Run: p.Run, Batch: earlier, Cell: n.Self().Cell, Planner: n.roster.Contact(n.reporting.to), ForCell: forCell,
 		Removed: slices.DeleteFunc(slices.Clone(p.Doubtful), func(name wire.ReplicaName) bool {
 			return !n.host.KnowsRemoved(name) && (own == nil || !planner.KnowsRemoved(own, name))
 		}),
