@@ -86,10 +86,13 @@ func (h hearing) check() error {
 	return nil
 }
 
-// strays returns the addresses of the nodes that have lost touch with the most credible one's part of their cell.
+// disowns reports whether a node has lost touch with the most credible one's part of their cell.
+func (h hearing) disowns(d *wire.Description) bool { return inTouch(h[0]) && apart(h[0], d) }
+
+// strays returns the addresses of those.
 func (h hearing) strays() (addrs []string) {
 	for _, d := range h[1:] {
-		if inTouch(h[0]) && apart(h[0], d) {
+		if h.disowns(d) {
 			addrs = append(addrs, d.Self.Addr)
 		}
 	}

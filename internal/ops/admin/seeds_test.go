@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -97,5 +99,25 @@ func TestRecoverEndsAnUpgradeThatWaitsForANamedMachine(t *testing.T) {
 	}
 	if plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, Lost: []string{"m4"}}); err != nil || len(plan.Repairs) > 0 || !strings.HasPrefix(plan.String(), "Fence for good: m4\n") {
 		t.Errorf("named: got %v, %v", plan, err)
+	}
+}
+
+func TestAStaleSeedThatAnswersLateIsNotBelieved(t *testing.T) {
+	f := newFleet(t, oneCell, 5) // whose planner is away, so that only the stale seed can end the wait
+	stale := &wire.Description{Spec: f.spec, Planner: 21, Silent: []cluster.NodeID{22, 23}}
+	var first time.Time
+	f.addSeed(t, f.spec.ID, cluster.Machine{ID: 21}, func(self cluster.Machine, question wire.Control) wire.Control {
+		if _, ok := question.(*wire.StatusQuery); ok {
+			return &wire.CellStatus{Stuck: 1}
+		}
+		first = cmp.Or(first, time.Now())
+		f.mu.Unlock()
+		time.Sleep(time.Until(first.Add(f.timeout / 2)))
+		f.mu.Lock()
+		stale.Self, stale.Machines = self, []cluster.Machine{self, {ID: 22}, {ID: 23}}
+		return stale
+	})
+	if status, err := f.Status(t.Context()); err != nil || status.Stuck != 0 {
+		t.Errorf("got %+v, %v", status, err)
 	}
 }

@@ -92,6 +92,9 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 	}, func(from cluster.NodeID, reply wire.Control) bool {
 		switch reply := reply.(type) {
 		case *wire.Description:
+			if v.seeds.disowns(reply) {
+				break
+			}
 			heard[reply.Self.Cell] = true
 			if v.learn(reply.Self.Cell, reply.Planner, machinesOf(reply), reply.Atlas) && v.cells[reply.Self.Cell].asked <= 1 {
 				v.askPlanner(reply.Self.Cell, &wire.StatusQuery{})
