@@ -123,6 +123,8 @@ type Call struct {
 	Shut bool
 	// Operator means that the request may change that.
 	Operator bool
+	// Parked means that the shard takes no writes, and may not have for long.
+	Parked bool
 	// Now is the shard's time.
 	Now cluster.Millis
 	// Unsure means that Now may trail, so that no lifetime may begin by it. It is never so for a write.

@@ -87,3 +87,11 @@ func TestAFieldsExpiryIsToldThoughAWriteComesBeforeTheSweep(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitForAStreamsLastEntrySkipsNone(t *testing.T) {
+	withClients(t, commandtest.NewCluster(1), Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		reader := dial().block("xread count 1 block 0 streams s +")
+		dial().block("multi", "xadd s 1 f a", "xadd s 2 f b", "exec")
+		reader.expect("*[*[$s *[*[$1-0 *[$f $a]]]]]")
+	})
+}

@@ -35,6 +35,8 @@ type Wait struct {
 	// Pin, unless it is nil, is a read of that key whose reply replaces the word at PinAt before the first try.
 	Pin   Args
 	PinAt int
+	// IfEmpty, unless it is nil, replaces that word once a try has found nothing.
+	IfEmpty []byte
 }
 
 // Body returns the body of a watch.

@@ -119,8 +119,14 @@ func inParallel(n int, do func(i int) error) error {
 	return group.Wait()
 }
 
+// errUncounted is since no gateway can renew its bell there, so that the live ones look dead.
+const errUncounted resp.Error = "NOTAPPLIED subscribers cannot be counted while their shard is parked"
+
 // countAudience is "_audience tag kind channel".
 func countAudience(x *request, args Args) error {
+	if x.Parked {
+		return errUncounted
+	}
 	e := openExchange(x, cluster.Hash(args[1]))
 	a, _ := e.channels.get(slices.Concat(args[2], args[3]))
 	_ = x.integer(e.count(a))
@@ -129,6 +135,9 @@ func countAudience(x *request, args Args) error {
 
 // listTopics is "_topics tag kind pattern". Each exchange has its share of a reply.
 func listTopics(x *request, args Args) error {
+	if x.Parked {
+		return errUncounted
+	}
 	e := openExchange(x, cluster.Hash(args[1]))
 	var names Args
 	var audiences []audience

@@ -194,14 +194,16 @@ func blockOnStreams(args Args) (*Block, error) {
 	}
 	b := &Block{Timeout: r.timeout}
 	for i, key := range r.keys {
-		w := Wait{Key: key}
+		w := Wait{Key: key, PinAt: len(args) - len(r.ids) + i}
 		switch id := r.ids[i]; {
 		case r.grouped && !Is(id, ">"):
 			return nil, nil
 		case r.grouped:
 			w.Ready, b.Takes = Args{[]byte("_xunread"), key, r.group}, int(min(r.count, wire.MaxTakes))
+		case Is(id, "+"):
+			w.Ready, w.IfEmpty = Args{[]byte("_xafter"), key, id}, []byte("0")
 		case Is(id, "$"):
-			w.Pin, w.PinAt = Args{[]byte("_xlast"), key}, len(args)-len(r.ids)+i
+			w.Pin = Args{[]byte("_xlast"), key}
 			fallthrough
 		default:
 			w.Ready = Args{[]byte("_xafter"), key, id}

@@ -166,6 +166,11 @@ func (b *blocker) lookAt(look command.Args, ifAny, ifNone func()) {
 }
 
 func (b *blocker) foundEmpty() {
+	for _, w := range b.block.Waits {
+		if w.IfEmpty != nil {
+			b.args[w.PinAt] = w.IfEmpty
+		}
+	}
 	b.sure = true
 	b.shared.lines.FoundEmpty(b.seat.Keys, b.began)
 	b.wait()

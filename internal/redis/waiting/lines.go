@@ -234,6 +234,9 @@ func (ls *Lines) call(l *line, things int) (called []*Seat) {
 	defer ls.mu.Unlock()
 	for l.promised = things > 0; things > 0 && l.seats.Len() > 0; {
 		s := seatAt(l.seats.Front())
+		if len(called) > 0 && s.Takes > things { // their commands race, so it could take the others' share
+			break
+		}
 		ls.unseat(s)
 		s.caller.Store(l)
 		called, things = append(called, s), things-s.Takes
