@@ -13,7 +13,7 @@ var waiterMutants = []struct {
 	{"a watch that is never forgotten", "holds on to memory", edit{"core/replica/serve/watches.go", "v.arrived > watchMemory", "v.arrived > time.Hour"}},
 	{"a try whose nil is passed on", "without a timeout ended", edit{"redis/conn/blocking.go", "return isNil(reply)", "return isNil(reply) && !b.sure"}},
 	{"a timeout that abandons a try", "other jobs than it was told of", edit{"redis/conn/blocking.go", "return isNil(reply)", "return isNil(reply) || b.pipe.now > b.deadline"}},
-	{"a renewal that skips unheard messages", "a subscriber", edit{"redis/pubsub/feed.go", "if !f.known {", "if true {"}},
+	{"a renewal that skips unheard messages", "a subscriber", edit{"redis/pubsub/feed.go", "news.Serial; !f.known {", "news.Serial; true {"}},
 	{"an unsubscribe that awaits no message", "missed a message", edit{"redis/pubsub/feed.go", "|| f.Heard < f.savedAfter", ""}},
 	{"a subscription that is confirmed unsaved", "missed a message", edit{"redis/pubsub/change.go", "sub.moving > 0 ||", ""}},
 	{"a message that names no earlier one", "closed a connection", edit{"redis/command/exchange.go", "previous.with(l, b.latest)", "previous.with(l, 0)"}},
