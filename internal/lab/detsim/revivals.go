@@ -112,7 +112,12 @@ func (s *stage) restoreFirstCell() {
 func (s *stage) restoreDrained(taken *snapshots, hazard string) {
 	if s.drainAll(taken.of) && s.overwrite() {
 		s.restoreUnheard(taken, hazard)()
-		s.readAll(6*time.Second, taken.of...)
+		// A ruling on strays would often delete them before they could elect.
+		release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, rules := c.(*wire.Ruling); return rules })
+		})
+		s.readAll(10*time.Second, taken.of...)
+		release(false)
 	}
 }
 
