@@ -6,8 +6,10 @@
 
 **Cause.** Once a cell is added, all are recovered as one, so the refusal of a cell in which nothing answers never applied.
 
-**Fix.** No shard is rebuilt while any cell that is not vacant has no machine that answers. A newcomer there lists all the old machines, and hears those that run.
+**Fix.** Each planner tells the command which cells it does not hear, with all their machines and names. No shard is rebuilt while a cell in which nothing answers is not silent to every planner, unless it is vacant.
 
-**Cost.** Other cells' shards wait too, until a new node has joined the dead cell.
+**What failed.** The first form always refused until a new node had joined that cell. `d8_no_help_from_another_cell.py` showed that this holds up shards whose last copies have been handed to another cell.
 
-**Test.** `TestRecoverRefusesAnAddedCellOfWhichNothingAnswers`, and `test/faults/recover_wipes_unreachable_cell.py`.
+**Cost.** After a cell's death, `recover` refuses for about ten seconds. Beside a planner of 0.8 it needs a new node in that cell.
+
+**Test.** `TestRecoverRefusesAnAddedCellOfWhichNothingAnswers`, `TestRecoverSwitchesOffAllOfAnAddedCellThatNoPlannerHears` and `test/faults/recover_wipes_unreachable_cell.py`.

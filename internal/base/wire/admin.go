@@ -15,6 +15,8 @@ type Describe struct {
 	// than that of this one for now. With Release it ends that.
 	Pledge  cluster.ID `cbor:",omitempty"`
 	Release bool       `cbor:",omitempty"`
+	// Census asks for Description.SilentCells.
+	Census bool `cbor:",omitempty"`
 }
 
 // Description is a node's view. Before there is a cluster, Spec is zero and
@@ -27,6 +29,8 @@ type Description struct {
 	// Silent are the machines that do not answer this node.
 	Silent []cluster.NodeID
 	Atlas  cluster.Atlas
+	// SilentCells, from a planner, has the whole rows of the cells that do not answer it. Releases up to 0.8 send none.
+	SilentCells []cluster.CellSummary `cbor:",omitempty"`
 	// Founding means that the cluster is so new that some founder may not have stored its shards.
 	Founding bool `cbor:",omitempty"`
 	// Pledged is the cluster for whose founding a waiting machine is kept, or zero.

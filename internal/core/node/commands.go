@@ -12,7 +12,11 @@ import (
 func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	switch c := c.(type) {
 	case *wire.Describe:
-		n.send(from, n.describe())
+		d := n.describe()
+		if c.Census && n.planning.planner != nil {
+			d.SilentCells = n.cells.silentRows()
+		}
+		n.send(from, d)
 	case *wire.StatusQuery:
 		if n.planning.planner != nil {
 			n.planning.askers.add(from, n.now.Mono)

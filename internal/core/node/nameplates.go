@@ -21,3 +21,13 @@ func (c *cells) nameplates(contacts []cluster.Contact, old *cluster.CellSummary)
 func (c *cells) lacksNameplates(row *cluster.CellSummary) bool {
 	return len(row.Nameplates) == 0 && len(row.Contacts) > 0 && c.format() >= cluster.Format7
 }
+
+// silentRows names every machine of the cells that do not answer this node's planner.
+func (c *cells) silentRows() (rows []cluster.CellSummary) {
+	for _, cell := range c.silent {
+		if int(cell) < len(c.atlas) {
+			rows = append(rows, c.atlas[cell])
+		}
+	}
+	return rows
+}

@@ -27,6 +27,10 @@ func TestANewcomerToALostCellKnowsWhatItsMachinesAreCalled(t *testing.T) {
 		for _, n := range slices.Clone(w.nodes[5:]) {
 			w.stop(n)
 		}
+		w.pass(20 * time.Second)
+		if rows := w.nodes[0].cells.silentRows(); len(rows) != 1 || len(rows[0].Contacts) != len(tables[1]) {
+			t.Errorf("the other cell takes these for silent: %+v", rows)
+		}
 		newcomer := w.start(machine(10), nil, w.nodes[0].cells.atlas)
 		w.pass(30 * time.Second) // in which it rewrites the row
 		for _, lost := range tables[1] {

@@ -26,7 +26,8 @@ type fleet struct {
 	twins    map[cluster.NodeID]string
 	replicas int
 	// uncounted gives the machines replicas, whatever the planners say.
-	uncounted bool
+	uncounted   bool
+	silentCells []cluster.CellSummary
 	// added lists the second cell, whatever the spec says.
 	added    bool
 	commands []string
@@ -115,7 +116,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 	if !f.added {
 		atlas = atlas[:min(f.spec.Cells, 2)]
 	}
-	return &wire.Description{Spec: f.spec, Self: *self, Planner: planner, Machines: cell, Atlas: atlas}
+	return &wire.Description{Spec: f.spec, Self: *self, Planner: planner, Machines: cell, Atlas: atlas, SilentCells: f.silentCells}
 }
 
 func (f *fleet) change(edit func()) {

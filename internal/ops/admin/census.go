@@ -17,12 +17,15 @@ type census struct {
 	answering, quiet []cluster.Machine
 	// vacant is cluster.CellSummary.Vacant, by the latest row.
 	vacant bool
+	// silent means that no planner hears the cell. They have then named all its machines.
+	silent bool
 }
 
 // takeCensus asks every machine directly, since a planner may be among the lost.
 func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	asked, answered := map[cluster.Contact]bool{}, map[cluster.NodeID]bool{}
 	rows := map[cluster.CellID]cluster.CellSummary{}
+	var planners []*wire.Description
 	learn := func(d *wire.Description) {
 		for _, row := range d.Atlas {
 			if row.Stamp >= rows[row.Cell].Stamp {
@@ -33,6 +36,11 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 			v.cells = append(v.cells, cellView{machines: map[cluster.NodeID]cluster.Machine{}})
 		}
 		v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
+		for _, row := range d.SilentCells {
+			for _, contact := range row.Contacts {
+				v.learn(row.Cell, 0, []cluster.Machine{row.Machine(contact)}, nil)
+			}
+		}
 	}
 	for _, d := range v.seeds {
 		learn(d)
@@ -54,12 +62,14 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 		if len(fresh) == 0 {
 			break
 		}
-		answers, err := askAll[wire.Description](ctx, c, v.spec.ID, fresh, c.timeout, &wire.Describe{})
+		answers, err := askAll[wire.Description](ctx, c, v.spec.ID, fresh, c.timeout, &wire.Describe{Census: true})
 		if err != nil {
 			return nil, fmt.Errorf("ask every machine: %w", err)
 		}
 		for id, d := range answers {
-			answered[id] = true
+			if answered[id] = true; d.Planner == id {
+				planners = append(planners, d)
+			}
 			learn(d)
 		}
 	}
@@ -67,6 +77,9 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	for i := range cells {
 		cell := &cells[i]
 		cell.cell, cell.vacant = cluster.CellID(i), rows[cluster.CellID(i)].Vacant
+		cell.silent = len(planners) > 0 && !slices.ContainsFunc(planners, func(d *wire.Description) bool {
+			return !slices.ContainsFunc(d.SilentCells, func(row cluster.CellSummary) bool { return row.Cell == cell.cell })
+		})
 		// Newcomers to a cell that lost every machine know those only from the atlas.
 		for _, contact := range v.cells[i].contacts {
 			if _, known := v.cells[i].machines[contact.ID]; !known && !answered[contact.ID] {
@@ -84,11 +97,10 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 	return cells, nil
 }
 
-// unseenAmong returns the cells that have machines in this census, of which none answers. Only a machine of such a cell
-// could name them all, or tell that they still run.
+// unseenAmong returns the cells that have machines in this census, of which none answers, though other cells may still hear them.
 func (c *census) unseenAmong(cells []census) (unseen []cluster.CellID) {
 	for _, other := range cells {
-		if len(other.answering) == 0 && !other.vacant && slices.ContainsFunc(c.quiet, func(m cluster.Machine) bool { return m.Cell == other.cell && !m.Fenced }) {
+		if len(other.answering) == 0 && !other.vacant && !other.silent && slices.ContainsFunc(c.quiet, func(m cluster.Machine) bool { return m.Cell == other.cell && !m.Fenced }) {
 			unseen = append(unseen, other.cell)
 		}
 	}
@@ -96,8 +108,8 @@ func (c *census) unseenAmong(cells []census) (unseen []cluster.CellID) {
 }
 
 func errUnseen(cell cluster.CellID) error {
-	return fmt.Errorf("no machine of cell %d answers, so nothing shows what has become of its shards: "+
-		"reach one or bring it back, or start new nodes, which join that cell, and run this again", cell)
+	return fmt.Errorf("no machine of cell %d answers, so its shards cannot be rebuilt yet: "+
+		"mend the way to one or bring it back, or start new nodes, which join that cell, and run this again", cell)
 }
 
 func (c *census) contacts() []cluster.Contact {

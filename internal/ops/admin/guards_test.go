@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -37,6 +38,19 @@ func TestRecoverRefusesAnAddedCellOfWhichNothingAnswers(t *testing.T) {
 			t.Errorf("it sent %q", f.commands)
 		}
 	})
+}
+
+func TestRecoverSwitchesOffAllOfAnAddedCellThatNoPlannerHears(t *testing.T) {
+	f := newFleet(t, cluster.Spec{ID: 1, Shards: 3, Cells: 1}, 6, 7)
+	row := cluster.CellSummary{Cell: 1}
+	for _, m := range f.machines[5:] {
+		row.Contacts, row.Nameplates = append(row.Contacts, m.Contact()), append(row.Nameplates, cluster.Nameplate{ID: m.ID, Name: m.Name})
+	}
+	f.change(func() { f.added, f.silentCells = true, []cluster.CellSummary{row} })
+	plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true, SwitchOff: func(context.Context, cluster.Machine) error { return nil }})
+	if err != nil || !strings.Contains(plan.String(), "Switch off first: m6, m7\n") {
+		t.Errorf("got %v, and the plan:\n%v", err, plan)
+	}
 }
 
 func TestNoSwitchIsGivenAnAddressInPlaceOfAName(t *testing.T) {
