@@ -10,6 +10,6 @@
 
 **What failed.** The first form always refused until a new node had joined that cell. `d8_no_help_from_another_cell.py` showed that this holds up shards whose last copies have been handed to another cell.
 
-**Cost.** After a cell's death, `recover` refuses for about ten seconds. Beside a planner of 0.8 it needs a new node in that cell.
+**Cost.** After a cell's death, `recover` waits about ten seconds for that, and about twenty before it refuses. Beside a planner of 0.8 it needs a new node in that cell.
 
 **Test.** `TestRecoverRefusesAnAddedCellOfWhichNothingAnswers`, `TestRecoverSwitchesOffAllOfAnAddedCellThatNoPlannerHears` and `test/faults/recover_wipes_unreachable_cell.py`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -19,6 +20,17 @@ type census struct {
 	vacant bool
 	// silent means that no planner hears the cell. They have then named all its machines.
 	silent bool
+}
+
+// awaitCensus is takeCensus, but gives the planners time to notice that a whole cell has just died.
+func (c *Client) awaitCensus(ctx context.Context, v *view) ([]census, error) {
+	for end := time.Now().Add(commandTimeouts * c.timeout); ; {
+		last := time.Now().After(end)
+		cells, err := c.takeCensus(ctx, v) // which takes a timeout, if any machine is quiet
+		if last || !v.mingled() || !slices.ContainsFunc(cells, func(cell census) bool { return len(cell.unseenAmong(cells)) > 0 }) {
+			return cells, err
+		}
+	}
 }
 
 // takeCensus asks every machine directly, since a planner may be among the lost.

@@ -234,7 +234,7 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []
 		return nil, nil, err
 	}
 	defer v.close()
-	all, err := c.takeCensus(ctx, v)
+	all, err := c.awaitCensus(ctx, v)
 	if err != nil {
 		return nil, nil, err
 	}
