@@ -1,4 +1,4 @@
-# TIME went back between scripts (open for steps of over 10 s)
+# TIME went back between scripts (open)
 
 **Found by** a model tester's histories, on real processes.
 

@@ -1,4 +1,4 @@
-# Scripts within the limits never succeeded (open for a BullMQ queue without a tag)
+# Scripts within the limits never succeeded (open)
 
 **Found by** a model tester of client libraries, on real processes.
 

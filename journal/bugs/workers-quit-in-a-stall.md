@@ -1,4 +1,4 @@
-# A stall ended workers and lost jobs (open for Sidekiq's scheduler and socket.io)
+# A stall ended workers and lost jobs (open)
 
 **Found by** model testers of client libraries, on real processes.
 
