@@ -1,4 +1,4 @@
-# An export could crash Redis 7.2
+# An export could crash Redis 7.2 (open)
 
 **Found by** a model-made test against real servers. The manual had it as a warning.
 

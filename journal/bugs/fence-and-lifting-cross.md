@@ -1,4 +1,4 @@
-# The source's fence and its lifting crossed
+# The source's fence and its lifting crossed (open)
 
 **Found by** a model tester, on real processes (`late_fence_outlives_its_lift.py` and `second_cut_over_lifts_the_fence.py` in `test/faults`), and by a model-made review.
 

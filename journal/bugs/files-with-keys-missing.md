@@ -1,4 +1,4 @@
-# Files that lacked keys were imported as whole
+# Files that lacked keys were imported as whole (open)
 
 **Found by** a model tester, on real processes (`test/faults/import_beside_a_resharding.py`). Too few files and a renamed base were known.
 

@@ -1,4 +1,4 @@
-# `recover` confused a follow, and left shards shut for good
+# `recover` confused a follow, and left shards shut for good (open)
 
 **Found by** a model tester, on real processes (`follow_across_recover.py` and `recover_leaves_shards_shut.py` in `test/faults`).
 
