@@ -10,9 +10,10 @@
 | Replacing `spot_types` planned to destroy all nine groups | Each group is keyed by its type | The plan fails while a dropped group has machines | `layout.tftest.hcl` |
 | `FENCE_NAME` was an address | No boot script named the node | The module's and the manual's give the instance's id | `layout.tftest.hcl` |
 | Every client could reach the HTTP port, which has no TLS | One list of addresses served both ports | It is open to operators and `monitoring_cidrs` | `layout.tftest.hcl` |
+| The chart had no way to give the HTTP port a certificate | It mounted none, and probed in the clear | `httpTLSSecret` | `test/deploy/run`, which only renders it |
 
 **What else was weighed.** A check in the chart's templates would miss Argo CD and `kubectl scale`. A package that guesses its cloud would ask a metadata service unbidden. `prevent_destroy` would also bar removing an empty group.
 
 **Cost.** Each needs a step of some operators, which the changelog lists.
 
-**What is left.** Cuts by one in quick succession are not refused. The module has no setting for TLS.
+**What is left.** Cuts by one in quick succession are not refused. The chart's TLS is off by default. The module has no setting for TLS.

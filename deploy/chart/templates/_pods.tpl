@@ -32,6 +32,10 @@ env:
 {{- define "spotkv.serviceArgs" -}}
 - --http=0.0.0.0:7001
 - --http-password-file=/etc/spotkv/http.password
+{{- if .root.Values.httpTLSSecret }}
+- --http-tls-cert=/etc/http-tls/tls.crt
+- --http-tls-key=/etc/http-tls/tls.key
+{{- end }}
 - --log-format=json
 - --memory-mb={{ int .own.memoryMB }}
 {{- range .own.args }}
@@ -40,8 +44,9 @@ env:
 {{- end }}
 
 {{- define "spotkv.probes" -}}
-readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2, timeoutSeconds: 2}
-livenessProbe: {httpGet: {path: /healthz, port: http}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
+{{- $scheme := empty .root.Values.httpTLSSecret | ternary "HTTP" "HTTPS" -}}
+readinessProbe: {httpGet: {path: /readyz, scheme: {{ $scheme }}, port: http}, periodSeconds: 2, timeoutSeconds: 2}
+livenessProbe: {httpGet: {path: /healthz, scheme: {{ $scheme }}, port: http}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
 {{- end }}
 
 {{/* Under overload a process can take a quarter more than its --memory-mb. */}}
@@ -119,7 +124,13 @@ spec:
         - {name: data, mountPath: /data}
         - {name: tmp, mountPath: /tmp}
         - {name: secrets, mountPath: /etc/spotkv}
+        {{- with .root.Values.httpTLSSecret }}
+        - {name: http-tls, mountPath: /etc/http-tls}
+        {{- end }}
   volumes:
+    {{- with .root.Values.httpTLSSecret }}
+    - {name: http-tls, secret: {secretName: {{ quote . }}}}
+    {{- end }}
     {{- if $spot }}
     - {name: data, emptyDir: {}}
     {{- end }}

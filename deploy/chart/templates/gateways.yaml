@@ -46,7 +46,13 @@ spec:
             {{- if $tls }}
             - {name: tls, mountPath: /etc/tls}
             {{- end }}
+            {{- with .Values.httpTLSSecret }}
+            - {name: http-tls, mountPath: /etc/http-tls}
+            {{- end }}
       volumes:
+        {{- with .Values.httpTLSSecret }}
+        - {name: http-tls, secret: {secretName: {{ quote . }}}}
+        {{- end }}
         - name: secrets
           secret:
             secretName: {{ .Values.secret | quote }}

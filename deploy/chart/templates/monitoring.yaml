@@ -11,6 +11,10 @@ spec:
   podMetricsEndpoints:
     - port: http
       path: {{ $scrape.path }}
+      {{- with $.Values.httpTLSSecret }}
+      scheme: https
+      tlsConfig: {ca: {secret: {name: {{ quote . }}, key: ca.crt}}, serverName: {{ $.Release.Name }}.{{ $.Release.Namespace }}.svc}
+      {{- end }}
       interval: 15s
       relabelings: [{targetLabel: job, replacement: {{ $scrape.job }}}, {targetLabel: cluster, replacement: "{{ $.Release.Namespace }}/{{ $.Release.Name }}"}]
       authorization: {credentials: {name: {{ $.Values.secret | quote }}, key: http.password}}
