@@ -1,4 +1,4 @@
-# A fleet with full disks cannot be backed up beside transactions
+# A fleet with full disks cannot be backed up beside transactions (open)
 
 **Found by** a model tester, on real processes. It is open.
 
