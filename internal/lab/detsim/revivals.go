@@ -112,9 +112,9 @@ func (s *stage) restoreFirstCell() {
 func (s *stage) restoreDrained(taken *snapshots, hazard string) {
 	if s.drainAll(taken.of) && s.overwrite() {
 		s.restoreUnheard(taken, hazard)()
-		// A ruling on strays would often delete them before they could elect.
+		// By their tidings the planners would often delete or replace the old replicas before those could elect.
 		release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
-			return slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, rules := c.(*wire.Ruling); return rules })
+			return slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, is := c.(*wire.Tidings); return is })
 		})
 		s.readAll(10*time.Second, taken.of...)
 		release(false)

@@ -1,0 +1,15 @@
+# After an orderly reboot, shards wait for machines that hold none of their voters (open)
+
+**Found by** a model tester of [the fix for old disks](old-disks-of-a-moved-shard.md), on real processes.
+
+**How it showed.** All nodes got `SIGUSR1`, and were rebooted. Shards stayed down though all their voters and witnesses were back. In one case a second cell stayed away. In the other, half of the cell's machines had died and been replaced in the minute before.
+
+**Cause.** Since that fix, such a claim waits for most of the table on its disk, and for each cell that its shards can move to.
+
+**Fix.** None for the absent cell.
+
+**What was tried.** On paper, not waiting for another cell. The nodes see just what they would on images of that stop, after their shards have moved there. The simulation shows stale reads for that, with the plant "witnesses on old disks are enough".
+
+**Cost.** The shards wait for the absent machines, or for `recover`.
+
+**Test.** `test/faults/orderly_reboot_waits_for_others.py`, which is expected to fail.
