@@ -4,13 +4,16 @@ package upgrade
 
 import (
 	"archive/zip"
+	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -113,6 +116,7 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 		f.restart(7, newer)
 		f.reclaim(6, func() {})
 		f.operate(newer, "backup", "--to", "mixed")
+		f.operate(older, "backup", "--to", "mixed-by-older")
 	})
 	step("with one older node left, there is still a way back", from, func() {
 		time.Sleep(mixedFor)
@@ -127,10 +131,11 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 			f.until("tables were written in it", func() bool { replaceHash(); return slices.Max(append(f.tableFiles(i), "")) > before })
 		}
 	})
-	step("snapshots in the new format reach a new node, and the older release's backup", to, func() {
+	step("snapshots in the new format reach a new node, and only the newer release's backup", to, func() {
 		f.join(9, newer)
 		f.reclaim(7, func() {})
-		f.operate(older, "backup", "--to", "upgraded")
+		f.operate(newer, "backup", "--to", "upgraded")
+		f.refuseOlderBackup()
 	})
 	step("the older release says why it cannot go back, and leaves the data alone", to, func() {
 		f.stop(2)
@@ -151,6 +156,26 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 		if log := f.log(i); strings.Contains(log, "set the data aside") || strings.Contains(log, "panic") {
 			f.Errorf("%s:\n%s", name(i), log)
 		}
+	}
+}
+
+// refuseOlderBackup requires that the nodes say why they give the older release no rows. It would go on asking for minutes.
+func (f *fleet) refuseOlderBackup() {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), patience)
+	defer cancel()
+	cmd := f.command(ctx, older, "backup", "--to", "refused")
+	out, err := cmd.StderrPipe()
+	cmd.Stdout = cmd.Stderr
+	f.check(errors.Join(err, cmd.Start()))
+	told := false
+	for lines := bufio.NewScanner(out); !told && lines.Scan(); {
+		told = strings.Contains(lines.Text(), "use the release that the nodes run")
+	}
+	cancel()
+	ended := cmd.Wait()
+	if _, missing := os.Stat(filepath.Join(f.dir, "refused", "manifest.json")); !told || ended == nil || missing == nil {
+		f.Fatalf("the older release's backup: told %t, ended with %v, and its manifest gives %v", told, ended, missing)
 	}
 }
 
