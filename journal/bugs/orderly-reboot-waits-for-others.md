@@ -6,7 +6,7 @@
 
 **Cause.** Since that fix, such a claim waits for most of the table on its disk, and for each cell that its shards can move to.
 
-**Fix.** None for the absent cell.
+**Fix.** A claim no longer waits for most of its own table. Its witnesses stand for the machines that answered at the stop, and most of those must grant it anyway. There is none for the absent cell.
 
 **What was tried.** On paper, not waiting for another cell. The nodes see just what they would on images of that stop, after their shards have moved there. The simulation shows stale reads for that, with the plant "witnesses on old disks are enough".
 

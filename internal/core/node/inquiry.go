@@ -243,14 +243,14 @@ func (s *inquiry) abandonClaim() {
 }
 
 // claimHolds reports whether no other start can have resumed from the stop.
-func (s *inquiry) claimHolds(unheard bool) bool {
+func (s *inquiry) claimHolds() bool {
 	all := len(s.stop.Witnesses)
 	if s.stop.Batch == 0 && replica.StoppedHere(s.host, s.stop.Mark) {
 		return len(s.granted) >= grantsInPlace(all)
 	}
-	// The witnesses may all be on images as old as this one, so the rest of the cluster has its say first.
-	// It need not if so many are sure of their own disks that one of those would have had any earlier claim.
-	return len(s.granted) >= grantsNeeded(all) && (!unheard || s.sureGrants >= grantsNeeded(all)-1)
+	// The witnesses stand for this cell as it was at the stop. They may all be on images as old as this one, so the other cells have their say first.
+	// Those need not if so many are sure of their own disks that one of those would have had any earlier claim.
+	return len(s.granted) >= grantsNeeded(all) && (s.unheardCells() == nil || s.sureGrants >= grantsNeeded(all)-1)
 }
 
 func (s *inquiry) updateInquiry() {
@@ -259,7 +259,7 @@ func (s *inquiry) updateInquiry() {
 		s.claimInOwnName()
 	}
 	unheard := s.asking && !s.clusterHeard()
-	if s.stop != nil && !checking && s.claimHolds(unheard) {
+	if s.stop != nil && !checking && s.claimHolds() {
 		s.env.Log.Info("resumed after a graceful stop", "replicas", s.host.Resume(s.stop.Mark))
 		s.stop, s.keeper.stale = nil, true
 	}

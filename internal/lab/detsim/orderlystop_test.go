@@ -74,3 +74,25 @@ func TestAStopIsNotResumedBothInPlaceAndElsewhere(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderlyRebootDoesNotWaitForThoseThatDiedBefore(t *testing.T) {
+	inFleet(t, 1, 12, 1, 1, func(w *world) {
+		w.setup.onDemand = 0
+		w.foundAndSettle()
+		for _, m := range w.machinesWhere(func(m *machine) bool { return len(m.replicas) == 0 }) {
+			w.vanish(m)
+		}
+		w.pass(10 * time.Second)
+		left := w.running()
+		for _, m := range left {
+			w.stop(m, true, func() {})
+		}
+		w.pass(2 * time.Second)
+		for _, m := range left {
+			w.boot(m)
+		}
+		if w.pass(10 * time.Second); w.leader(0) == nil {
+			t.Error("the shard stays down")
+		}
+	})
+}
