@@ -145,7 +145,7 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	for _, m := range c.fencedInCell() {
 		row.Fenced = append(row.Fenced, m.ID)
 	}
-	row.Required = max(c.atlas.RequiredFormat(), min(c.atlas.ReadableFormat(), row.Readable))
+	row.Required = max(c.atlas.RequiredFormat(), min(c.readable(), row.Readable))
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools() ||
 		(len(row.Pools) == 0) != (len(old.Pools) == 0)
@@ -157,6 +157,17 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
 		c.mergeFirsthand([]cluster.CellSummary{row})
 	}
+}
+
+// readable returns the newest format that every cell reads. A vacant one may have no machine left, so it counts only while it answers.
+func (c *cells) readable() cluster.Format {
+	format := c.atlas.ReadableFormat()
+	for _, cell := range c.atlas.Vacant() {
+		if !slices.Contains(c.silent, cell) {
+			format = min(format, c.atlas[cell].Readable)
+		}
+	}
+	return format
 }
 
 // grant puts an operator's wish in this cell's row. The whole cell hears
