@@ -3,7 +3,7 @@
 
 Right: the listener gets their events and that of a later SET, or is disconnected.
 Control (CONTROL=1): the same keys are written 100 at a time, each lot once the last has been heard.
-PATTERN, PATTERNS and KEYS change the sizes. With MIXED=1 one node is SPOTKV_OLD, so the cluster stays at format 6.
+PATTERN, PATTERNS and KEYS change the sizes. With MIXED=1 one node is LAST_SPOTKV, so the cluster stays at format 6.
 """
 import os
 import threading
@@ -17,7 +17,7 @@ PATTERNS, KEYS, MIXED = int(os.environ.get("PATTERNS", 1000)), int(os.environ.ge
 
 def story():
     fleet, new = lib.Fleet(), lib._binary
-    lib._binary = os.environ["SPOTKV_OLD"] if MIXED else new
+    lib._binary = os.environ["LAST_SPOTKV"] if MIXED else new
     fleet.spot(range(1, 8))
     fleet.found(1)
     lib._binary = new
