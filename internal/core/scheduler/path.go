@@ -19,6 +19,8 @@ const (
 	maxRound     = 200 * time.Millisecond
 	// The rate grows to headroom times what is used. Chunks grow with it, and large ones cost less.
 	headroom = 4
+	// Copies that share a link trim each other's rates. Only a burst of other traffic divides one by deepFall, and then leaves no queue.
+	deepFall = 4
 	// After calmTime without a queue, the last one says little.
 	calmTime = 500 * time.Millisecond
 	// After idleTime without use, what was learnt of a path is stale.
@@ -50,6 +52,8 @@ type path struct {
 	base, nextBase, baseSince time.Duration
 	// It has been in use from since to heard. LastBest is the best of the last round.
 	since, heard, lastBest time.Duration
+	// proven is the most that it has carried in a round without a queue, since it last rebounded.
+	proven float64
 	round
 	// first is the most urgent job that had a chunk arrive, at firstAt, while the path had a queue.
 	first   *Job
@@ -58,23 +62,24 @@ type path struct {
 
 // round is the samples from which the rate takes one step.
 type round struct {
-	began, best time.Duration
-	samples     int
-	// bytes were granted, to work that bears tolerance at most. Late means that some of it is.
-	bytes     float64
-	tolerance time.Duration
-	late      bool
+	began, best, worst time.Duration
+	samples            int
+	// bytes were granted, to work that bears tolerance at most. Late means that some of it is, and pressed that a repair is.
+	bytes         float64
+	tolerance     time.Duration
+	late, pressed bool
 }
 
 // resume starts afresh after a long time without a sample.
 func (p *path) resume(now time.Duration) {
 	if p.Rate == 0 || now-p.heard > idleTime {
-		*p = path{Bucket: budget.Bucket{Rate: firstRate, Filled: now}, since: now, heard: now, round: round{began: now}}
+		*p = path{Bucket: budget.Bucket{Rate: firstRate, Filled: now}, proven: 2 * firstRate, since: now, heard: now, round: round{began: now}}
 	}
 }
 
 // bear notes who is using the path in this round.
-func (p *path) bear(standing wire.Class, late bool) {
+func (p *path) bear(j *Job, standing wire.Class, late bool) {
+	p.pressed = p.pressed || (late && j.Class <= wire.Repair)
 	p.tolerance, p.late = max(p.tolerance, tolerances[standing]), p.late || late
 }
 
@@ -104,7 +109,7 @@ func (p *path) observe(now time.Duration, j *Job, trip, shortest, excused time.D
 	if p.samples == 0 || trip < p.best {
 		p.best = trip
 	}
-	p.samples++
+	p.samples, p.worst = p.samples+1, max(p.worst, trip)
 	if p.samples >= roundSamples && now-p.began >= min(max(2*p.best, minRound), maxRound) {
 		p.endRound(now)
 	}
@@ -113,7 +118,15 @@ func (p *path) observe(now time.Duration, j *Job, trip, shortest, excused time.D
 func (p *path) endRound(now time.Duration) {
 	elapsed, delay := now-p.began, p.best-p.base
 	achieved, probing := p.bytes/elapsed.Seconds(), now >= p.probeAt
+	free := p.worst-p.base <= p.tolerance/2
+	if free {
+		p.proven = max(p.proven, achieved)
+	}
 	switch {
+	case free && p.pressed && p.Rate < p.proven/deepFall:
+		// Rounds are long at a low rate, so the next burst would come before it had grown back. A wrong guess halves the next.
+		p.proven /= 2
+		p.Rate, p.probeAt = p.proven, now
 	case delay > p.tolerance && p.best < p.lastBest:
 		// The queue is draining already.
 	case delay > p.tolerance && p.Rate == leastRate && p.late:

@@ -184,7 +184,7 @@ func (s *Scheduler) Window(j *Job) int {
 func (s *Scheduler) Arrived(now time.Duration, j *Job, trip, shortest time.Duration) {
 	s.advance(now)
 	p := s.path(j.Zone)
-	p.bear(s.standing(j), s.late(j))
+	p.bear(j, s.standing(j), s.late(j))
 	p.observe(now, j, trip, shortest, s.wakeUps())
 }
 

@@ -28,6 +28,8 @@ type machine struct {
 	thin float64
 	// These delays are not the jobs' doing. Each timer is cpuDelay late.
 	pathDelay, cpuDelay time.Duration
+	// Others' traffic delays the path by burstDelay for the time burst, and then rests for as long.
+	burst, burstDelay time.Duration
 	// waits, if set, returns a round's sample of requests, given the rate of the first job in that round.
 	waits func(rate float64) []time.Duration
 }
@@ -131,6 +133,9 @@ func (m machine) run(jobs ...Job) outcome {
 				}
 				if j.Work == Receive {
 					trip := baseTrip + m.pathDelay + 2*m.cpuDelay + path.add(now, j.bytes, m.thin)
+					if m.burst != 0 && now/m.burst%2 == 0 {
+						trip += m.burstDelay
+					}
 					f.owed, f.flights = f.owed+j.bytes, append(f.flights, flight{j.bytes, now, now + trip})
 				}
 			})
@@ -306,6 +311,21 @@ func TestLateWorkDoesNotYieldToADelayThatIsNotItsOwn(t *testing.T) {
 		for _, class := range []wire.Class{wire.UrgentRepair, wire.Repair, wire.RoutineMove} {
 			if rate := (machine{link: 10 * mib, pace: 4 * mib, pathDelay: delay}).run(snapshot(Receive, class)).rates[0]; rate < mib/2 {
 				t.Errorf("with %v of delay, class %d crawls at %.0f bytes a second", delay, class, rate)
+			}
+		}
+	}
+}
+
+// While a machine is doomed, large writes leave the link free for half of the time.
+func TestALateRepairUsesTheRestsBetweenBursts(t *testing.T) {
+	const pace = 4 * mib
+	for _, delay := range []time.Duration{10, 25, 60, 150} {
+		for _, burst := range []time.Duration{700, 1300, 2500} {
+			for _, class := range []wire.Class{wire.UrgentRepair, wire.Repair} {
+				m := machine{thin: 10 * mib, pace: pace, burst: burst * time.Millisecond, burstDelay: delay * time.Millisecond}
+				if rate := m.run(snapshot(Receive, class)).rates[0]; rate < pace*3/4 {
+					t.Errorf("with %v of delay for %v at a time, class %d gets %.2f MiB/s", m.burstDelay, m.burst, class, rate/mib)
+				}
 			}
 		}
 	}
