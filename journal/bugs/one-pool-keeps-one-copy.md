@@ -14,7 +14,11 @@ It stops being spare, and so keeps its room, once its leader is silent or doomed
 Three heirs, as in other salvages, would let one shard's third copy take the room of another's second. So one is asked at a time, and one that cannot fetch refuses.
 Refusing spares above three quarters full is not enough alone: without the dropping, the second test below loses shards.
 
-**What is left.** The copy starts when the shard has parked, so its voter is alone for as long as that takes.
+**A late start.** The copy began only once the shard had parked, 3 s before the deadline. In the simulation a voter that died just after that took the whole shard with it.
+Now a leader that stays orders it during the notice, if only its own pool stays, and neither it nor the planner deletes that copy. A shard that is written meanwhile is copied twice.
+`TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce` failed before that.
+
+**What is left.** Writes that follow the first spare are on the voter alone from the deadline until the second copy ends. A spare that followed the log would close that, but only members are sent the log.
 
 **Test.** `test/faults/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.
 

@@ -12,6 +12,10 @@ func TestSpareCopyMutants(t *testing.T) {
 	}{
 		"a lone voter makes no spare copy": {simulated("TestAShardOnOnePoolOutlivesItsVoter", "a saved write died"),
 			edit{"core/replica/spare.go", "if !isLone(r) {", "if true {"}},
+		"a spare copy waits for the parking": {simulated("TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce", "a saved write died"),
+			edit{"core/replica/spare.go", "|| onlyOwnPoolStays(h)", "|| false"}},
+		"an early spare copy is never brought up to date": {simulated("TestAnEarlySpareCopyGetsTheLaterWrites", "a saved write died"),
+			edit{"core/replica/spare.go", "&& r.state.Config.Parked() {", "&& false {"}},
 		"a spare copy is made again for every entry": {story("salvage_of_a_spare_copy", "7 installs a snapshot"),
 			edit{"core/replica/spare.go", "if s.next == 0 || s.end.Index", "if true || s.end.Index"}},
 		"the planner takes spare copies for used room": {simulated("TestTheOnlyRoomForARescueIsThatOfASpareCopy", "hears of no room"),

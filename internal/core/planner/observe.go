@@ -87,7 +87,15 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 // mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
+	if s != nil && stray.Replica == cluster.Salvaged && s.needsSpareOn(on) {
+		return false
+	}
 	return s != nil && s.config.Disowns(stray.Replica, on.ID) && membership.Keeping{Saves: p.examine(s).state >= degraded, Lasts: s.lasts(p.now)}.MayDelete()
+}
+
+// needsSpareOn reports whether a machine stays, and no member outside its pool does.
+func (s *shard) needsSpareOn(on *machine) bool {
+	return !on.Leaving() && !slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.Pool != on.Pool && !m.silent() && !m.Doomed() })
 }
 
 // lasts reports whether a whole copy is on a machine without a notice.

@@ -14,12 +14,13 @@ import (
 
 // removalNotice tells a former member that it has been removed, and whether to keep its rows.
 func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
-	spare := r.leader != nil && r.keeping().MayDelete()
+	lone := to == cluster.Salvaged && isLone(r)
+	spare := r.leader != nil && r.keeping().MayDelete() && !lone
 	notice := &wire.ShardMessage{Kind: wire.Removed, Shard: r.shard, From: r.ID(), To: to, Reject: !spare, Commit: uint64(r.state.Config.Depth)}
 	if r.leader != nil {
 		notice.Term = r.Term()
 	}
-	if to == cluster.Salvaged && r.state.Config.Parked() {
+	if lone || (to == cluster.Salvaged && r.state.Config.Parked()) {
 		notice.Index = uint64(r.liveLeader())
 	}
 	if r.state.Config.Rebuilt() {

@@ -11,7 +11,8 @@ import (
 )
 
 // A shard has one member in a pool, so a wave that leaves one pool parks it on one machine. That voter then salvages a
-// spare copy to one more, of any pool. A parked shard acknowledges no write, so the copy is made once, and has them all.
+// spare copy to one more, of any pool. A parked shard acknowledges no write, so the copy has them all.
+// A first copy starts during the notice, since parking leaves too little time for one. It is made again only if writes followed.
 // While its voter answers and stays, it ranks behind every rescue, and gives up its room to anything else.
 
 // spareOrderInterval is the least time between two orders. Thousands of shards may repeat theirs for hours, so they sleep until upkeep.
@@ -32,11 +33,26 @@ type sparing struct {
 // keeps reports whether a machine answers, and is not to be taken.
 func keeps(p *roster.Peer) bool { return !p.Silent() && p.Horizon() >= cluster.Someday }
 
-// isLone reports whether a replica leads a parked shard, and is its only member on a machine that keeps it.
+// isLone reports whether a replica leads a shard that is parked or bound to be, and is its only member on a machine that keeps it.
 func isLone(r *Replica) bool {
 	h, c := r.host, &r.state.Config
-	return r.leader != nil && c.Voters(cluster.Incoming) < cluster.SavePools && !c.Joint() && h.Format >= cluster.Format6 && keeps(h.self()) &&
-		!slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return m.ID != r.ID() && keeps(h.Roster.Get(m.Node)) })
+	if r.leader == nil || h.Format < cluster.Format6 || !keeps(h.self()) ||
+		slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return m.ID != r.ID() && keeps(h.Roster.Get(m.Node)) }) {
+		return false
+	}
+	return (c.Voters(cluster.Incoming) < cluster.SavePools && !c.Joint()) || onlyOwnPoolStays(h)
+}
+
+// onlyOwnPoolStays reports whether other machines stay, and all of them are of this one's pool, so that none can be a second member.
+func onlyOwnPoolStays(h *Host) (some bool) {
+	for _, p := range h.Roster.Known() {
+		if p != h.self() && keeps(p) {
+			if some = p.Pool == h.self().Pool; !some {
+				break
+			}
+		}
+	}
+	return some
 }
 
 // tick repeats the order to the best machine that has not refused.
@@ -49,7 +65,7 @@ func (s *sparing) tick(r *Replica) {
 	if h.now < s.next {
 		return
 	}
-	if s.next == 0 || s.end.Index < r.leader.serving.LastWrite() {
+	if s.next == 0 || s.end.Index < r.leader.serving.LastWrite() && r.state.Config.Parked() {
 		s.end = r.log.end()
 	}
 	s.next = h.now + spareOrderInterval

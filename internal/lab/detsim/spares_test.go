@@ -11,6 +11,11 @@ import (
 
 // leaveOnePool has a wave take every machine but some new ones, which are all of one pool. It returns those.
 func (s *stage) leaveOnePool(count int, capacity int64) []*machine {
+	return s.leaveOnePoolFor(10*time.Second, count, capacity)
+}
+
+// leaveOnePoolFor returns some time after the deadline.
+func (s *stage) leaveOnePoolFor(after time.Duration, count int, capacity int64) []*machine {
 	old := s.running()
 	for range count {
 		facts := s.lead.facts
@@ -19,7 +24,7 @@ func (s *stage) leaveOnePool(count int, capacity int64) []*machine {
 	}
 	s.pass(3 * time.Second)
 	s.takeWithNotice(20*time.Second, old...)
-	s.pass(30 * time.Second)
+	s.pass(20*time.Second + after)
 	s.seeds.fixed = nil
 	for _, m := range s.running() {
 		s.seeds.fixed = append(s.seeds.fixed, m.facts.Addr)
@@ -40,6 +45,34 @@ func TestAShardOnOnePoolOutlivesItsVoter(t *testing.T) {
 		s.destroy(s.leader(s.shard))
 		s.mustRecoverWhole(t)
 	})
+}
+
+func TestAnEarlySpareCopyGetsTheLaterWrites(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.traffic.resting = false
+		s.leaveOnePool(2, 0)
+		s.destroy(s.leader(s.shard))
+		s.mustRecoverWhole(t)
+	})
+}
+
+// A copy takes longer than parking leaves before the deadline, and the voter dies just after that.
+func TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce(t *testing.T) {
+	for seed := range uint64(4) {
+		inFleet(t, seed+1, 7, 1, 1, func(w *world) {
+			w.setup.profile, w.setup.onDemand, w.setup.pools = scripted, 0, 7
+			w.foundAndSettle()
+			w.startTraffic()
+			w.tell(func(s *stage) {
+				s.pass(time.Second)
+				s.rest()
+				w.setup.copyTime = 6 * time.Second
+				s.leaveOnePoolFor(100*time.Millisecond, 3, 0)
+				s.destroy(s.leader(s.shard))
+				s.mustRecoverWhole(t)
+			})
+		})
+	}
 }
 
 // Four machines of one pool hold the shards and their spare copies. Two get a notice, and the others have room only without those.
