@@ -64,6 +64,14 @@ func (s *Scheduler) standing(j *Job) wire.Class {
 	return class
 }
 
+// tolerance returns the delay that a job puts up with on its path.
+func (s *Scheduler) tolerance(j *Job) time.Duration {
+	if j.Class == wire.UrgentRepair && s.late(j) {
+		return tolerances[s.standing(j)] + s.path(j.Zone).jitter.at(s.now)
+	}
+	return tolerances[s.standing(j)]
+}
+
 // untilPaced returns how long a job's chunk must wait for the pace.
 func (s *Scheduler) untilPaced(j *Job) time.Duration {
 	if j.Class == wire.UrgentRepair || j.pacedByPeer() {

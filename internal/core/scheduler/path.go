@@ -54,6 +54,7 @@ type path struct {
 	since, heard, lastBest time.Duration
 	// proven is the most that it has carried in a round without a queue, since it last rebounded.
 	proven float64
+	jitter jitter
 	round
 	// first is the most urgent job that had a chunk arrive, at firstAt, while the path had a queue.
 	first   *Job
@@ -78,9 +79,9 @@ func (p *path) resume(now time.Duration) {
 }
 
 // bear notes who is using the path in this round.
-func (p *path) bear(j *Job, standing wire.Class, late bool) {
+func (p *path) bear(j *Job, tolerance time.Duration, late bool) {
 	p.pressed = p.pressed || (late && j.Class <= wire.Repair)
-	p.tolerance, p.late = max(p.tolerance, tolerances[standing]), p.late || late
+	p.tolerance, p.late = max(p.tolerance, tolerance), p.late || late
 }
 
 // yieldFor returns how long a job must keep off the path. While the rate is too high, chunks queue
@@ -103,6 +104,7 @@ func (p *path) observe(now time.Duration, j *Job, trip, shortest, excused time.D
 	}
 	p.base, p.nextBase, p.heard = min(p.base, trip), min(p.nextBase, trip), now
 	trip -= min(max(shortest-p.base, 0), maxDetour) + excused
+	p.jitter.observe(now, trip-p.base)
 	if trip-p.base > tolerances[wire.Compaction] && p.yieldFor(now, j) == 0 {
 		p.first, p.firstAt = j, now
 	}

@@ -176,7 +176,7 @@ func (s *Scheduler) Chunk(j *Job) int {
 // held up deliver all theirs at once, and that burst queues at the receiver. It covers the
 // delay that the job bears, or lesser jobs would fill the rest of that queue.
 func (s *Scheduler) Window(j *Job) int {
-	trip := s.path(j.Zone).base + s.wakeUps() + tolerances[s.standing(j)]
+	trip := s.path(j.Zone).base + s.wakeUps() + s.tolerance(j)
 	return s.Chunk(j) + int(s.networkRate(j)*min(trip, maxRound).Seconds())
 }
 
@@ -184,7 +184,7 @@ func (s *Scheduler) Window(j *Job) int {
 func (s *Scheduler) Arrived(now time.Duration, j *Job, trip, shortest time.Duration) {
 	s.advance(now)
 	p := s.path(j.Zone)
-	p.bear(j, s.standing(j), s.late(j))
+	p.bear(j, s.tolerance(j), s.late(j))
 	p.observe(now, j, trip, shortest, s.wakeUps())
 }
 

@@ -28,8 +28,8 @@ type machine struct {
 	thin float64
 	// These delays are not the jobs' doing. Each timer is cpuDelay late.
 	pathDelay, cpuDelay time.Duration
-	// Others' traffic delays the path by burstDelay for the time burst, and then rests for as long.
-	burst, burstDelay time.Duration
+	// Others' traffic delays the path by burstDelay for the time burst, and then not for the time rest.
+	burst, rest, burstDelay time.Duration
 	// waits, if set, returns a round's sample of requests, given the rate of the first job in that round.
 	waits func(rate float64) []time.Duration
 }
@@ -133,7 +133,7 @@ func (m machine) run(jobs ...Job) outcome {
 				}
 				if j.Work == Receive {
 					trip := baseTrip + m.pathDelay + 2*m.cpuDelay + path.add(now, j.bytes, m.thin)
-					if m.burst != 0 && now/m.burst%2 == 0 {
+					if m.burst != 0 && now%(m.burst+m.rest) < m.burst {
 						trip += m.burstDelay
 					}
 					f.owed, f.flights = f.owed+j.bytes, append(f.flights, flight{j.bytes, now, now + trip})
@@ -322,11 +322,33 @@ func TestALateRepairUsesTheRestsBetweenBursts(t *testing.T) {
 	for _, delay := range []time.Duration{10, 25, 60, 150} {
 		for _, burst := range []time.Duration{700, 1300, 2500} {
 			for _, class := range []wire.Class{wire.UrgentRepair, wire.Repair} {
-				m := machine{thin: 10 * mib, pace: pace, burst: burst * time.Millisecond, burstDelay: delay * time.Millisecond}
+				m := machine{thin: 10 * mib, pace: pace, burst: burst * time.Millisecond, rest: burst * time.Millisecond, burstDelay: delay * time.Millisecond}
 				if rate := m.run(snapshot(Receive, class)).rates[0]; rate < pace*3/4 {
 					t.Errorf("with %v of delay for %v at a time, class %d gets %.2f MiB/s", m.burstDelay, m.burst, class, rate/mib)
 				}
 			}
+		}
+	}
+}
+
+func TestALateRescueDoesNotCrawlThroughJitter(t *testing.T) {
+	const pace, ms = 4 * mib, time.Millisecond
+	for _, delay := range []time.Duration{10 * ms, 25 * ms, 60 * ms, 150 * ms} {
+		for _, rest := range []time.Duration{20 * ms, 50 * ms, 200 * ms} {
+			for _, burst := range []time.Duration{rest, 3 * rest, 9 * rest} {
+				m := machine{thin: 10 * mib, pace: pace, burst: burst, rest: rest, burstDelay: delay}
+				if rate := m.run(snapshot(Receive, wire.UrgentRepair)).rates[0]; rate < mib/2 {
+					t.Errorf("with %v of delay for %v in every %v, it gets %.2f MiB/s", delay, burst, burst+rest, rate/mib)
+				}
+			}
+		}
+	}
+}
+
+func TestALateRescueTakesItsOwnQueueForNoJitter(t *testing.T) {
+	for _, thin := range []float64{200e3, 2.5e6, 100e6} {
+		if o := (machine{thin: thin, pace: 1 << 30}).run(snapshot(Receive, wire.UrgentRepair)); o.pathWait > 2*tolerances[wire.Requests] {
+			t.Errorf("at %.0f bytes a second, requests wait %v", thin, o.pathWait)
 		}
 	}
 }
