@@ -33,5 +33,6 @@ So the guess is that the line starts too late for a pace that falls afterwards.
 **What is left.** The story then held in 19 runs of 21 at a load of 60 to 130, four of them with a busy loop on its core. Four more could not found their cluster.
 The two that failed, at a load of 100, were not traced. The five nodes need 10 to 15 s of the core's 30, and no schedule helps if others take more.
 At a load of about 200 it held in 2 of 3, so the check stays among the open ones.
+A later try to trace a failure met none in four runs, at a load of 80 to 140. In the traced one the last shard had parked 18 s into the notice.
 
 **Test.** `TestLeadersSleepBeforeAndAfterTheyPark`, `TestSlowDisksParkMoreShardsAtOnce`, `TestReportsDoNotJamTheLastVoter`, and the check.
