@@ -1,4 +1,4 @@
-# Under an overload of large writes, not every move ended within the notice
+# Under an overload of large writes, not every move ends within the notice (open)
 
 **Found by** a model-made test of what [busy-shards-not-parked](busy-shards-not-parked.md) left.
 
@@ -11,7 +11,11 @@ Rounds are long at that rate, so it had barely doubled when the next write came.
 In the model, with a pace of 4 MiB a second, the worst of 24 cases went from 0.02 to 3.4.
 
 **What else was tried.** Bearing any delay that slowing down had not shortened. In the model it did nothing for delays under its threshold. And receivers that share a link could have taken each other's queues for such a delay, without end.
+Letting a repair that is far behind [bear jitter](rescue-crawls-through-jitter.md), as a rescue does, held in seven runs of eight. That is no gain, so it was left out.
+
+**What is left.** The copies that are still slow come from machines that stay and lead busy shards. A receiver prefers them for being in its zone, and keeps to them, while doomed replicas with idle links could send the shard in 2 to 7 s.
+The next thing to try is to prefer those under large writes, or to leave a source that crawls.
 
 **Cost.** A late repair may overshoot a shared link for a few rounds. Its effect on p99 was not measured. A repair still yields to traffic that leaves almost no rest.
 
-**Test.** `TestALateRepairUsesTheRestsBetweenBursts`. `test/faults/moves_miss_notice.py` held in six runs of six, at a load of 47 to 136 on 32 cores.
+**Test.** `TestALateRepairUsesTheRestsBetweenBursts`. `test/faults/moves_miss_notice.py` now held in eight runs of nine, at a load of 47 to 136 on 32 cores, so it stays among the open ones.
