@@ -178,6 +178,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Trial figures since the first release](trial-figures.md)
 - [The third release on separate machines](third-release-figures.md)
 - [What the fixes since `19472a2` cost in all](cost-of-the-fixes.md)
+- [What the fixes since 0.8 cost in all](cost-since-0.8.md)
 
 ## Structure
 

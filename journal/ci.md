@@ -23,3 +23,10 @@ The whole run took 579 s on an idle machine, and 677 s beside other work, both w
 - [`cell-storm`](bugs/cell-storm-fails-now-and-then.md) still fails when it is short of processors.
 
 Running the audit beside the other clusters showed [keys that expired milliseconds early](running-time.md).
+
+**Chance failures since.** One refused submission left no output, so its cause is unknown. Each failing stage now ends with the names of what failed. These causes were found and removed:
+
+- With Debian's `ruby` installed, the unpacked Ruby loaded the machine's `operating_system.rb`, and so lost its own bundled gems. An empty one now hides it.
+- [An import's last write lost its reply](bugs/finished-job-says-incomplete.md), [a stale seed answered late](bugs/late-stale-seed-believed.md), and [Celery's result could overtake its `SUBSCRIBE`](bugs/changes-of-subscriptions-queue.md).
+
+The stages on real clusters still need the machine to themselves. At a load of 300 on 32 cores, most failed with timeouts.

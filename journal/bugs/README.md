@@ -8,51 +8,69 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
+- [Celery's `get()` hung, since a message overtook its `SUBSCRIBE`](changes-of-subscriptions-queue.md)
+- [Django Channels loses more messages than on Valkey when consumers end](channels-loses-messages.md)
+- [`PUBSUB CHANNELS` fails at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
+- [An export could crash Redis 7.2](export-crashes-older-servers.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
+- [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
+- [Files that lacked keys were imported as whole](files-with-keys-missing.md)
 - [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
+- [`recover` confused a follow, and left shards shut for good](follow-across-a-recovery.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
+- [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
+- [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
+- [A fleet with full disks cannot be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
-- [A hub kept electing a candidate that could not hear it](hub-that-its-client-cannot-hear.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
-- [A member that missed a split gives up the upper half too early](missed-split-drops-a-half.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
+- [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
+- [A cell of two machines does not survive an orderly stop and a reboot](parked-pair-reboots.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
+- [A backup that is resumed after `recover` is called whole](resume-after-recover-is-whole.md)
+- [TIME went back between scripts](script-time-goes-back.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
+- [socket.io loses and swaps events](socket-io-loses-order.md)
 - [A long title in a password file is a password](title-is-a-password.md)
+- [Tokens outlast their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
+- [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
+- [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
 ## Terms of the guarantees
 
-- [`cjson.encode` gives another text than Valkey and release `16adb7a`](cjson-text-changes.md)
-- [A closed connection's writes overwrote later ones](hidden-close.md)
-- [A write that was given up overwrote one that another gateway confirmed](late-write-other-gateway.md)
-- [One more fault stops a parked shard](parked-then-one-fault.md)
-- [After `recover`, a majority that was only cut off confirms writes that vanish](recover-cut-off-majority.md)
+- [`cjson.encode` gives another text than Valkey and release `16adb7a` (a term)](cjson-text-changes.md)
+- [A closed connection's writes overwrote later ones (a term)](hidden-close.md)
+- [A write that was given up overwrote one that another gateway confirmed (a term)](late-write-other-gateway.md)
+- [One more fault stops a parked shard (a term)](parked-then-one-fault.md)
+- [After `recover`, a majority that was only cut off confirms writes that vanish (a term)](recover-cut-off-majority.md)
 
 ## Fixed
 
 - [`test/ablation/build` failed](ablation-build.md)
+- [A restart took an added cell's anchors for good, and two cells' anchors filled the room for rescues](anchors-across-cells.md)
 - [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
 - [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](attempt-outlasts-its-hold.md)
 - [Transactions that waited for an unavailable shard kept a hot key from everyone](away-shard-blocks-hot-key.md)
 - [A large range could not be removed](backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
 - [A backup held a whole list in memory](backup-holds-a-list.md)
+- [A new backup copied an interrupted one's snapshots](backup-of-an-older-cut.md)
 - [A backup gave up on shards that served](backup-patience.md)
 - [A bad block deleted a voter while its standby idled](bad-block-beside-standby.md)
 - [With a different bad block in each replica, two were deleted and a notice lost the shard](bad-block-everywhere.md)
@@ -74,18 +92,25 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Many `CLIENT LIST`s kept new clients waiting](client-list-holds-up.md)
 - [Clocks that went back and were mended ended lifetimes early](clocks-back-then-mended.md)
 - [Clocks that jumped ahead together deleted live keys](clocks-jump-together.md)
+- [A closed connection's write overwrote a later script's](closed-write-overtakes-a-script.md)
 - [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
 - [`import --from` dropped white space beside a comma in a file's name](comma-in-file-name.md)
 - [A transaction that committed as its shard parked kept its locks](commit-as-a-shard-parks.md)
+- [A confirmed transaction lost one shard's half](commit-drops-its-half.md)
+- [One `CONFIG GET` stalled a gateway's other clients](config-get-stalls-gateway.md)
 - [A rescue waited behind a copy that could never be installed](copy-for-an-earlier-replica.md)
 - [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
+- [The only new copy crashed, and lacked the writes that were confirmed during its fetch](copy-lacks-the-writes-of-its-fetch.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
 - [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
+- [A cut-over exited 0 without having shown that the sides are equal](cut-over-without-proof.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
 - [One wrong clock kept shards from parking](dated-notice-on-a-wrong-clock.md)
 - [Dead machines counted as clocks, so locks lasted too long](dead-count-as-clocks.md)
 - [After a mended jump of the clocks, a write landed after its `UNKNOWN`](deadline-dated-ahead.md)
+- [A restart or a second notice moved a deadline later](deadlines-moved-later.md)
 - [A machine that died as congestion ended was found seconds late](death-as-congestion-ends.md)
+- [`spotkv dev` on a copy joined the first, and garbled files started it empty](dev-on-a-copy.md)
 - [A data directory in memory was taken without a word](dir-in-memory.md)
 - [A node whose directory was deleted confirmed writes](directory-deleted.md)
 - [A disk that hung briefly had its machine copied](disk-hiccup.md)
@@ -93,29 +118,44 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Overwrites or a bulk load filled every disk for good](disks-filled-for-good.md)
 - [Django started an empty session when a read failed](django-blank-cart.md)
 - [The documents contradicted each other in 15 places](documents-contradict.md)
+- [The repeat of a MULTI whose token was in doubt got a plain ERR](doubted-multi-says-bad-row.md)
+- [`drain` called a machine empty while it voted](drain-ends-early.md)
 - [A drain called a machine empty that held another history's copies](drain-misses-kept-copies.md)
 - [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
+- [Dropped keyspace events left their subscribers connected](dropped-events-go-untold.md)
 - [A signal just after a start killed the process, or was lost](early-signal.md)
+- [An empty cell that died stopped every rollout](empty-cell-blocks-rollouts.md)
+- [Recovered shards and restored clusters sent no keyspace events](event-setting-lost.md)
+- [Keyspace events were lost in silence beside many patterns](events-lost-beside-patterns.md)
 - [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
 - [A script across tags was never served while other fields of its hash expired](expiring-fields-across-tags.md)
 - [A write never ended while its hash's fields kept expiring](expiring-fields-starve.md)
+- [Expiry events waited for deletions, and for other shards](expiry-events-wait.md)
 - [An export to `s3://` wrote a local folder](export-to-a-local-folder.md)
 - [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](failed-reads-at-a-start.md)
 - [The retry of a failed `WATCH` ended in `EXECABORT`](failed-watch-outlives-retry.md)
 - [False alarms about its disk delayed a slow machine's verdict on its network](false-alarms-delay-slow.md)
+- [A far notice kept a machine empty after a near one was withdrawn](far-notice-sticks.md)
 - [A fence held up reads of other tags, and its own reads were slow to fail](fence-too-wide.md)
 - [Fenced machines that returned served old values and confirmed writes that vanished](fenced-cell-returns.md)
 - [A fenced machine whose seed was dead never joined again](fenced-stranded.md)
 - [recover said falsely that no saved write was missing](fenced-voter-vouches.md)
+- [A field that expired and was written again had no `hexpired` event](field-expiry-untold.md)
 - [Repairs took the room of rescues and of writes](fifth-copies-take-the-room.md)
+- [A finished restore asked for a rerun that was then refused](finished-job-says-incomplete.md)
 - [A flapping machine got its leaders back each time](flapping-machine.md)
 - [`INCRBYFLOAT` read other numerals than Valkey, and a script could call `UNWATCH`](float-increments.md)
 - [A restore did not notice a flush that was given up, or had begun before it](flush-cut-short.md)
+- [The source counted the follower as a replica](follower-counts-as-a-replica.md)
+- [The follower copied stray keys, waited on a dead link, and ended at a large key](follower-strays-stalls-and-stops.md)
+- [The follower left its source for a stranger, an old master or another cluster](follower-takes-another-server.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
+- [A cell that had been drained got no shards back](former-guest-stays-draining.md)
 - [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
 - [A log that was damaged while the node was empty dropped all later writes](gap-on-empty-node.md)
 - [Commands across tags took a gateway to three times its memory](gateway-holds-images.md)
 - [`SCAN` and `DBSIZE` took a gateway past its memory](gateway-own-replies.md)
+- [On GKE the chart's nodes were killed before they parked](gke-kills-after-15-s.md)
 - [Go client: a cancelled write overwrote a later one](go-client-cancel.md)
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](go-client-hold.md)
 - [The status called a live machine gone after the planner's zone returned](gone-after-a-zone-returns.md)
@@ -123,29 +163,40 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script that read 500 bytes was refused as over 12 MiB](guess-fills-the-image.md)
 - [A script was refused for reading two tags of one shard in turn](guess-forgets-a-tag.md)
 - [Rows that a script never read still had it refused as over 12 MiB](guess-in-one-shard.md)
+- [In an upgrade from 0.7, a MULTI applied without its XADD](half-a-multi-in-an-upgrade.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
+- [A machine that waited for its cell blamed its seeds, and never joined if they went](held-machine-is-told-nothing.md)
 - [Short of memory, a gateway started writes whose close was hidden](hidden-close-without-memory.md)
 - [Shards were lost beside machines with a hint or a later notice](hinted-machines-take-nothing.md)
 - [A busy shard never got its standby back](hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](hot-transactions-collapse.md)
 - [Behind hundreds of gateways, transactions on two hot keys collapse to zero](hot-transactions-many-gateways.md)
+- [A hub kept electing a candidate that could not hear it](hub-that-its-client-cannot-hear.md)
 - [The only voter that could win waited for its team without end](hub-waits-for-the-team.md)
 - [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
 - [Import refused files of the newest Redis and Valkey](import-newer-servers.md)
 - [A replica's AOF base was imported as whole](import-replica-base.md)
 - [One SINTER took a majority of nodes past their memory](intersection-memory.md)
 - [An intersection with a large set of another shard was never served](intersection-of-a-large-set.md)
+- [Backups and restores that spanned `recover` exited with 0, with keys missing](jobs-across-a-recovery.md)
 - [A brief jump of the clocks withdrew a notice for good](jump-ends-a-notice.md)
+- [A `keep` restore made a running `overwrite` skip its keys](keep-overtakes-overwrite.md)
 - [A large command beside a long script took a small node past its memory](large-beside-script.md)
+- [An export in parts could replace a file](large-export-replaces-a-file.md)
 - [One large write on thin links stopped its shard for minutes](large-write-stops-shard.md)
 - [A shard without a majority let its last copies leave](last-copies-leave.md)
 - [A wave that was taken for a shutdown lost a cell's data](last-voter-not-parked.md)
 - [A delayed drain undid its cancel](late-drain-undoes-cancel.md)
 - [A leader whose time trailed did not park before a deadline](late-notice-deadline.md)
+- [AWS took machines late, and their nodes had dropped the notice](late-reclaim-undoes-the-rescue.md)
+- [The status believed a stale seed that answered late](late-stale-seed-believed.md)
 - [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
 - [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [The leader of a busy shard never handed over](leader-never-hands-over.md)
+- [Older, renewed and imported lifetimes had no timely event](lifetimes-without-alarms.md)
+- [A transaction's locks counted against no limit](locks-take-no-room.md)
 - [A lost or stuck reader of the log stopped a cell](log-reader-gone.md)
+- [Other clients' unread replies blanked Django's sessions](lone-read-refused-for-memory.md)
 - [After one long wait, no node could start again](long-hold-stops-restart.md)
 - [A long pipeline hung for 31 s, and was cut](long-pipeline.md)
 - [Lookups of long members took a script past its limit](lookups-of-long-members.md)
@@ -155,18 +206,25 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A pattern or key that is not UTF-8 was misread](match-binary-pattern.md)
 - [An MGET across shards gave nil for a key that existed](mget-misses-a-deletion.md)
 - [Plain MGETs took locks and failed, if anybody deleted other keys](mget-takes-locks.md)
+- [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
 - [Rails kept stale values](mset-across-tags.md)
+- [A new gateway did not use a voter in another cell](new-gateway-ignores-the-anchor.md)
+- [A change of leader in a wave stopped writes for a whole copy](new-leader-stops-writes.md)
 - [New parents of the data directory were not synced](new-parents-unsynced.md)
 - [A new planner let a shard with two histories serve old values](new-planner-ends-a-halt.md)
 - [A new planner let `trust-clocks` through just after a step back](new-planner-trusts-a-step-back.md)
 - [A new machine expired no key for its first 2 s](newcomer-expires-nothing.md)
 - [A node's memory passed its bound in three ways](node-memory-kept.md)
+- [The nodes' uploads were neither paced nor checked](nodes-uploads-unchecked.md)
 - [A wave with notice lost a cell's shards beside idle machines](notice-beside-a-small-cell.md)
 - [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
+- [Old disks of a cell revived shards that had moved](old-disks-of-a-moved-shard.md)
+- [Two old disks from a time of parking revived their shards](old-disks-of-a-parked-shard.md)
 - [In an upgrade, old gateways starved new ones on shared keys](old-gateways-starve-trains.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
+- [An old program's backup lacked tokens, and had wrong lifetimes](old-program-backs-up.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
 - [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
 - [One machine's clock deleted live keys](one-counter-leaps.md)
@@ -177,6 +235,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](one-sided-secret.md)
 - [The last writes died if a shard's only new copy crashed while it caught up](only-new-copy-crashes.md)
+- [After an orderly stop, shards with a majority stayed down](orderly-stop-then-zone.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
 - [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
 - [An export or a backup replaced another](output-overwritten.md)
@@ -184,6 +243,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
 - [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
 - [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
+- [`PUBSUB` denied a subscriber while its exchange was parked](parked-shard-counts-no-subscriber.md)
 - [An announced wave cost hundreds of shards their majority](parking-too-late.md)
 - [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
@@ -194,6 +254,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`precheck` ignored `SIGINT` and `SIGTERM`](precheck-ignores-signals.md)
 - [Probes of the disk made an emptied node's log grow](probes-grow-the-log.md)
 - [Promotions crowded a zone or a family](promotion-crowds.md)
+- [Pruning deleted strangers' folders, and running backups](prune-deletes-what-is-not-its-own.md)
 - [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
@@ -204,20 +265,31 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`recover` fenced the machines that it told the operator to bring back](recover-fences-sound-copies.md)
 - [A shard rebuilt from a copy with a bad block stayed down](recover-from-bad-block.md)
 - [recover beside twins took the short log](recover-sees-one-twin.md)
+- [`recover` wiped an added cell that only the operator could not reach](recover-wipes-an-added-cell.md)
 - [`recover` deleted a shard's last copies for one bad block each](recover-wipes-damaged.md)
+- [`recover` went on beside running machines](recover-without-a-fence.md)
 - [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
+- [A reload of the users ended a gateway with one script twice in an open MULTI](reload-in-a-multi-ends-gateway.md)
+- [The repeat of an order did not get its first reply](repeats-got-other-replies.md)
 - [A replaced anchor deleted the only copy that stayed](replaced-anchor-deletes-last-copy.md)
 - [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
 - [After a pool is replaced, a fifth copy waited two minutes for a zone](replacement-waits-for-a-zone.md)
 - [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
+- [A rescue crawled on a path whose delay came and went](rescue-crawls-through-jitter.md)
 - [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
+- [Shards died or stayed parked beside idle machines of another cell](rescues-stop-at-the-border.md)
 - [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
 - [Three fast clocks of eight expired a key early](restart-after-growth.md)
 - [A restart of a node whose disk another program filled stopped all new keys](restart-of-a-filled-node.md)
+- [The restore after `recover` revived deleted keys everywhere](restore-after-recover-revives.md)
+- [A restore took the oldest backup of a series](restore-guesses-the-oldest-backup.md)
 - [A restore of over seven days ended by saying that the cluster was flushed](restore-outlasts-seals.md)
+- [A restore parted tokens from their keys](restore-parts-tokens-from-keys.md)
+- [`--resume` never began again beside a dead voter](resume-beside-a-dead-voter.md)
 - [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
 - [A removed password went on working, and guesses were not slowed](revoked-password.md)
+- [Connections outlasted their rights](revoked-user-stays.md)
 - [A few thousand small changes were refused as 24 MiB written](rewrites-count-as-written.md)
 - [A deleted secret went on reading data](rotated-secret-copy.md)
 - [No backup could be written to an S3 directory bucket](s3-directory-bucket.md)
@@ -231,6 +303,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Ordinary scripts on keys of two shards never ended](script-across-shards-never-ends.md)
 - [A script across tags is refused while one of its shards' times is ahead](script-between-shard-times.md)
 - [Scripts in the same millisecond drew the same random numbers](script-random-repeats.md)
+- [A script across cells went by the wrong cell's time](script-takes-another-cells-time.md)
 - [A script on two shards got a TIME that another script had](script-time-across-shards.md)
 - [A script's `TIME` could repeat after a change of leader](script-time-repeats.md)
 - [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](script-time-while-clocks-back.md)
@@ -262,6 +335,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A few slow clients made a gateway refuse the others](slow-clients.md)
 - [In a slow drought no standby was rebuilt](slow-drought.md)
 - [A gateway took a minute to stop](slow-gateway-stop.md)
+- [A parcel whose step took over a second was tried for ever](slow-parcel-stops-events.md)
 - [A slow prepare kept a sound shard's key locked for a whole hold](slow-prepare-keeps-lock.md)
 - [Cold reads or the sweep made sound machines ailing](slow-work-taken-for-a-hung-disk.md)
 - [`SLOWLOG` showed other clients' values](slowlog-shows-values.md)
@@ -276,21 +350,27 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script across tags that took one step on each of many collections was never served](step-on-each-of-many.md)
 - [`SIGUSR1` to all at once left some nodes without a stop record](stop-at-once-leaves-no-record.md)
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
+- [One late machine of an old release stopped every upgraded node](straggler-stops-the-fleet.md)
+- [A `SUBSCRIBE` swapped the messages of one tag](subscribe-reorders-a-tag.md)
+- [A recovery lost a subscription in silence](subscription-lost-in-a-recovery.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](successor-ioredis.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](successor-node-redis.md)
 - [The last writes die if the only survivor crashes just behind them](survivor-crashes-within-the-lead.md)
 - [One full or hung disk blocked recover](survivor-disk-blocks-recover.md)
+- [Doomed voters stopped waiting for the machine that stays](survivors-written-off.md)
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
 - [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
+- [A refusal used up a token](token-spent-by-a-refusal.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
 - [A trace's `PREEMPTED` counted as stopped](trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](transfer-stalls.md)
 - [Triage went by a shard's first deadline](triage-by-first-deadline.md)
 - [A twin gave way on stale knowledge](twin-stale-knowledge.md)
 - [Beside a twin, a parked shard's copies applied different entries](twin-votes-in-a-parked-shard.md)
+- [Two `CONFIG SET`s at once left shards with different settings](two-config-sets.md)
 - [A shard with two histories still lost the live one](two-histories-lose-one.md)
 - [Two inits founded two clusters, and init exited before anything was stored](two-inits.md)
 - [Two restores spliced a collection, hid a flush from each other, or shared an empty cluster](two-jobs-at-once.md)
@@ -300,12 +380,19 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
 - [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](unmetered-parsing.md)
+- [On an unordered connection, a script with an undeclared key applied twice, or was never answered](unordered-script-runs-twice.md)
 - [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
 - [A standby that its leader could not reach was called up](unreachable-standby.md)
 - [Sound nodes were unready after a large drain](unready-after-a-drain.md)
+- [The defaults of the chart, the package and the module could lose data](unsafe-defaults-of-deployments.md)
+- [`UNSUBSCRIBE` hid a gap](unsubscribe-hides-a-gap.md)
+- [An upgrade ended before a new cell's nodes had their turn](upgrade-forgets-a-new-cell.md)
 - [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
 - [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
+- [A later waiter took the first one's job, and `XREAD +` skipped entries](waiters-out-of-turn.md)
+- [Demotion and parking answered writes that no survivor had](waiting-writes-let-go.md)
+- [`WATCH` erased keys of a cluster that follows a Redis](watch-erases-followed-keys.md)
 - [`WATCH` of many absent keys took seconds](watch-many.md)
 - [`EXEC` ran though its commands found a watched key expired](watched-key-expires-in-exec.md)
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](wide-transactions-collapse.md)
@@ -314,3 +401,4 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Doomed voters saved writes that the last survivor never got](writers-outrun-the-survivor.md)
 - [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](zero-with-a-tail.md)
 - [After a zone's loss, prompt replacements all missed one cell](zone-replaced-in-wrong-cells.md)
+- [One notice put three voters in a zone, and the shard was called healthy](zones-across-cells.md)
