@@ -38,7 +38,7 @@ type devCommand struct {
 }
 
 func (c *devCommand) Run(ctx context.Context) (err error) {
-	scratch, err := os.MkdirTemp("", "spotkv-dev-")
+	scratch, err := c.makeScratch()
 	if err != nil {
 		return err
 	}
@@ -70,6 +70,17 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	}
 	stopNodes()
 	return errors.Join(err, nodes.Wait())
+}
+
+// makeScratch makes a directory for this process alone. That is within --dir if the machine has no usable temporary one.
+func (c *devCommand) makeScratch() (string, error) {
+	const prefix = "spotkv-dev-"
+	if scratch, err := os.MkdirTemp("", prefix); err == nil || c.Dir == "" {
+		return scratch, err
+	} else if err := os.MkdirAll(c.Dir, 0o750); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(c.Dir, prefix)
 }
 
 // startDevCluster returns a seed, once every shard takes writes.

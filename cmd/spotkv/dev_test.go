@@ -26,9 +26,9 @@ func spotkv(t *testing.T, args ...string) *exec.Cmd {
 }
 
 // startDev returns once it is ready. Its function repeats a command until the reply's first line is no error.
-func startDev(t *testing.T, dir string) (*exec.Cmd, net.Conn, func(command string) string) {
+func startDev(t *testing.T, dir string, env ...string) (*exec.Cmd, net.Conn, func(command string) string) {
 	dev := spotkv(t, "dev", "--port", "0", "--dir", dir)
-	dev.Stderr = t.Output()
+	dev.Stderr, dev.Env = t.Output(), append(dev.Env, env...)
 	out, _ := dev.StdoutPipe()
 	if err := dev.Start(); err != nil {
 		t.Fatal(err)
@@ -66,6 +66,20 @@ func TestDevKeepsItsDataThroughAStopAndAKill(t *testing.T) {
 		if err := dev.Wait(); (err != nil) != (end == syscall.SIGKILL) {
 			t.Errorf("on %v it ended with %v", end, err)
 		}
+	}
+}
+
+func TestDevWithADirectoryNeedsNoTemporaryOne(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new")
+	dev, conn, ask := startDev(t, dir, "TMPDIR="+filepath.Join(t.TempDir(), "absent"))
+	if got := ask("SET a 1"); got != "+OK\r\n" {
+		t.Errorf("got %q", got)
+	}
+	conn.Close()
+	_ = dev.Process.Signal(syscall.SIGTERM)
+	err := dev.Wait()
+	if left, _ := filepath.Glob(filepath.Join(dir, "spotkv-dev-*")); err != nil || len(left) > 0 {
+		t.Errorf("it ended with %v, and left %v", err, left)
 	}
 }
 

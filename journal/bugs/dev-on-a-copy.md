@@ -8,6 +8,8 @@
 
 **Fix.** Each process makes a secret of its own. A directory with data set aside is never founded again.
 
-**Cost.** Its nodes talk by TLS, which was not measured. It needs a temporary directory with `--dir` too.
+**Cost.** Its nodes talk by TLS, which was not measured.
+
+**A regression.** The secret was kept in a temporary directory, so `dev --dir` no longer started on a machine without one. There it now goes into a directory of its own within `--dir`, which only a killed process leaves behind (`TestDevWithADirectoryNeedsNoTemporaryOne`).
 
 **Test.** `TestDevsNodesAnswerOnlyTheirOwnProcess`, `TestDevDoesNotStartEmptyOnGarbledFiles` and `test/faults/dev_copy_breaks_original.py`.
