@@ -64,8 +64,8 @@ type comparison struct {
 	// partOf has each slot's index in families.
 	partOf   [command.RedisSlots]uint16
 	suspects map[key]suspect
-	// inexact are the keys that a cut-over will mend. If it is nil, they count as any others.
-	inexact map[key]struct{}
+	// inexact are the keys that a cut-over will mend, as the source had them. If it is nil, they count as any others.
+	inexact map[key]digest
 	// unseen are keys that wait for their first look.
 	unseen []key
 	toldAt time.Time
@@ -231,7 +231,7 @@ func (c *comparison) look(ctx context.Context, keys []key, first bool) error {
 	for k, d := range theirs {
 		switch s := c.suspects[k]; {
 		case c.inexact != nil && d.mends(ours[k]):
-			c.inexact[k] = struct{}{}
+			c.inexact[k] = d
 			delete(c.suspects, k)
 		case d.matches(ours[k]) || (d == digest{} && c.isDue(k, ours[k])):
 			if delete(c.suspects, k); ours[k].rough {

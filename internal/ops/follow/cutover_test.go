@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -338,4 +339,33 @@ func TestAKeyThatOnlyTheClusterHasStopsACutOver(t *testing.T) {
 	b.launch(&Follower{From: named(source), Events: true}).copied()
 	source.do("flushall") // which has no event
 	wantError(t, b.cutOver(named(source), true), `"cart"`)
+}
+
+func TestAFieldOfALargeHashMayExpireDuringACutOver(t *testing.T) {
+	b, _, source := followedServer(t)
+	const fields = 640
+	value := strings.Repeat("v", 64<<10)
+	for i := range fields {
+		source.do(fmt.Sprint("hset sessions ", i, " ", value))
+	}
+	source.do("debug set-active-expire 0", "hpexpire sessions 100 fields 1 0")
+	k := key{name: "sessions"}
+	length := func() int64 {
+		v, err := b.ask(t.Context(), cluster.Point(k.hash()), false, k.read("hlen"))
+		if err != nil {
+			t.Error(err)
+		}
+		return v.Int
+	}
+	must(t, b.tapping(func(call router.Call) (err error) {
+		if bytes.Contains(call.Body, []byte("_follow")) || bytes.Contains(call.Body, []byte("hscan")) { // so the source's hash has been read
+			for _, err = source.try("debug set-active-expire 1"); err == nil && length() == fields; {
+				err = pause(t.Context(), roundPause)
+			}
+		}
+		return err
+	}).cutOver(named(source), false))
+	if got := length(); got != fields-1 {
+		t.Errorf("got %d fields, want %d", got, fields-1)
+	}
 }

@@ -81,8 +81,10 @@ func digestOf(e *command.Entry) (d digest) {
 	return d
 }
 
+// near reports whether two expiries count as the same.
+func near(a, b float64) bool { return max(a-b, b-a) <= expirySlack }
+
 func (d digest) matches(other digest) bool {
-	near := func(a, b float64) bool { return max(a-b, b-a) <= expirySlack }
 	return d.kind == other.kind && d.length == other.length && near(d.expiry, other.expiry) &&
 		(d.rough || other.rough || (d.sum == other.sum && near(d.fieldExpiry, other.fieldExpiry)))
 }

@@ -40,13 +40,15 @@ func (c *comparison) mend(ctx context.Context, mender *sink) error {
 
 // rehearse is all, but for the keys that a cut-over will mend.
 func (c *comparison) rehearse(ctx context.Context) error {
-	c.inexact = map[key]struct{}{}
+	c.inexact = map[key]digest{}
 	return c.all(ctx)
 }
 
 // settle returns nil if every key of a source that takes no writes is the same in the cluster.
 func (c *comparison) settle(ctx context.Context, mender *sink) error {
 	if err := c.rehearse(ctx); err != nil {
+		return err
+	} else if err := c.clearTimedHashes(ctx); err != nil {
 		return err
 	} else if err := c.mend(ctx, mender); err != nil {
 		return err

@@ -18,7 +18,7 @@ const pageMembers = 8192
 
 var pagedTypes = map[string]rdb.Type{"list": rdb.List, "set": rdb.Set, "zset": rdb.SortedSet, "hash": rdb.Hash}
 
-// pager reads a collection that is too large for DUMP from the cluster. Nobody may write it meanwhile.
+// pager reads a collection that is too large for DUMP from the cluster. Nobody may write it meanwhile, but to delete a hash's fields.
 type pager struct {
 	to     *Target
 	key    key
@@ -90,8 +90,11 @@ func (p *pager) next(ctx context.Context, count int) (more bool, err error) {
 		return false, err
 	}
 	for i := range min(len(members), len(expiries.Items)) {
-		members[i].Expiry = max(expiries.Items[i].Int, 0)
+		if at := expiries.Items[i].Int; at != -1 {
+			members[i].Expiry = at
+		}
 	}
+	members = slices.DeleteFunc(members, func(m rdb.Member) bool { return m.Expiry < 0 }) // deleted since the scan
 	p.cursor, p.found = cursor, append(p.found, members...)
 	return cursor != "0" && (cursor != "" || len(members) > 0), nil
 }

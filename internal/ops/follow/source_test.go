@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 func TestSourcesAreReadAndNeverQuoted(t *testing.T) {
@@ -104,5 +106,25 @@ func TestDigestsTellValuesApart(t *testing.T) {
 			t.Errorf("%s: its digest must match only itself", lines)
 		}
 		seen = append(seen, found[k])
+	}
+}
+
+func TestHashesMayDifferOnlyInExpiredFields(t *testing.T) {
+	const hash = "hset k a 1 b 2 c 3; hpexpireat k 5000 fields 1 a; hpexpireat k 9000 fields 1 b;"
+	after := func(lines string) *command.Entry {
+		b := newBench(t, 1)
+		must(t, b.play(b.start(), strings.Split(hash+lines, ";")...))
+		e, err := b.fetchInPages(t.Context(), key{name: "k"}, nil)
+		must(t, err)
+		return &e
+	}
+	whole := after("ping")
+	for lines, want := range map[string]bool{
+		"ping": true, "hdel k a": true, "hdel k b": false, "hdel k c": false, "hset k c 4": false,
+		"hpersist k fields 1 a": false, "pexpireat k 9000": false, "del k": false, "set k a": false,
+	} {
+		if other := after(lines); sameFields(whole, other, 7000) != want || sameFields(other, whole, 7000) != want {
+			t.Errorf("%s: want %v", lines, want)
+		}
 	}
 }
