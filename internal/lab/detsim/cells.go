@@ -52,7 +52,8 @@ func (w *world) replaceOnDemand() {
 	w.note(onDemandReplaced, "%v", lost)
 	w.vanish(lost...)
 	w.pass(w.between(0, 6*time.Second))
-	w.seeds.fixed = w.addThrough(pick(w, w.running()...), max(len(lost), seedMachines), onDemandMachine)
+	joined := w.machinesWhere(func(m *machine) bool { return m.up() && m.node.Spec().ID != 0 })
+	w.seeds.fixed = w.addThrough(pick(w, joined...), max(len(lost), seedMachines), onDemandMachine)
 	w.awaitWholeCells()
 	w.seeds.only = true
 	for _, g := range w.gateways {
