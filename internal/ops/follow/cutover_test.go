@@ -369,3 +369,29 @@ func TestAFieldOfALargeHashMayExpireDuringACutOver(t *testing.T) {
 		t.Errorf("got %d fields, want %d", got, fields-1)
 	}
 }
+
+// A new copy could erase a write that the follower makes meanwhile.
+func TestACutOverComparesLargeKeysWithoutWritingThem(t *testing.T) {
+	for _, format := range []string{"hset big %d %s", "sadd big %d%s", "rpush big %d%s"} {
+		t.Run(format[:4], func(t *testing.T) {
+			b, _, source := followedServer(t)
+			for i := range 10_000 {
+				source.do(fmt.Sprintf(format, i, strings.Repeat("v", 4000)))
+			}
+			o, err := CutOver(t.Context(), named(source), b.Target, false)
+			if must(t, err); o.Mended != 0 {
+				t.Error("the key was copied anew")
+			}
+		})
+	}
+}
+
+func TestALargeKeyThatDiffersInOneValueStopsACutOver(t *testing.T) {
+	b, _, source := followedServer(t)
+	for range 640 {
+		source.do("rpush big " + strings.Repeat("v", 60<<10))
+	}
+	source.do("eval redis.set_repl(redis.REPL_NONE);return(redis.call('lset','big',7,'x')) 0")
+	wantError(t, b.cutOver(named(source), false), `differ in "big"`)
+	source.want("set cart 2", "OK")
+}

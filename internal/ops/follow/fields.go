@@ -3,6 +3,7 @@ package follow
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -11,31 +12,32 @@ import (
 // A hash whose fields expire changes even while its source takes no writes. So two digests of it may never agree, and a new
 // copy would bring back the fields that the follower deletes meanwhile. A cut-over compares such a hash field by field.
 
-// clearTimedHashes takes those that are the same on both sides from the inexact keys and the suspects.
-func (c *comparison) clearTimedHashes(ctx context.Context) error {
-	var timed []key
+// compareInPages settles such hashes, and the large hashes, sets and lists, which are followed exactly and need no new copy.
+func (c *comparison) compareInPages(ctx context.Context) error {
+	var keys []key
 	for k, d := range c.inexact {
-		if d.fieldExpiry != 0 {
-			timed = append(timed, k)
+		if d.kind != command.StreamEntry && d.kind != command.SortedSetEntry {
+			keys = append(keys, k)
 		}
 	}
 	for k, s := range c.suspects {
 		if s.theirs.fieldExpiry != 0 {
-			timed = append(timed, k)
+			keys = append(keys, k)
 		}
 	}
-	for _, k := range timed {
-		if same, err := c.compareFields(ctx, k); err != nil {
+	for _, k := range keys {
+		if same, err := c.compareMembers(ctx, k); err != nil {
 			return err
-		} else if same {
-			delete(c.inexact, k)
-			delete(c.suspects, k)
+		} else if !same {
+			return fmt.Errorf("the two sides differ in %v, or it changed while it was compared", k)
 		}
+		delete(c.inexact, k)
+		delete(c.suspects, k)
 	}
 	return nil
 }
 
-func (c *comparison) compareFields(ctx context.Context, k key) (same bool, err error) {
+func (c *comparison) compareMembers(ctx context.Context, k key) (same bool, err error) {
 	var theirs command.Entry
 	master := c.families[c.partOf[k.slot()]].master.conn
 	if err := master.dump([]key{k}, func(_ key, e *command.Entry) error { theirs = *e; return nil }); err != nil {
@@ -44,6 +46,8 @@ func (c *comparison) compareFields(ctx context.Context, k key) (same bool, err e
 	ours, err := c.to.fetchInPages(ctx, k, nil)
 	if err != nil {
 		return false, err
+	} else if digestOf(&theirs).matches(digestOf(&ours)) {
+		return true, nil
 	}
 	after, err := master.standing()
 	return err == nil && sameFields(&theirs, &ours, float64(after.micros/1000)), err

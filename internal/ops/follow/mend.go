@@ -10,7 +10,7 @@ import (
 )
 
 // Some keys cannot be followed exactly. A master does not pass on all that a stream's groups know, and a stored search of
-// places depends on who runs it. Others are too large to be compared. A cut-over copies those anew, once writes have stopped.
+// places depends on who runs it. Once writes have stopped, a cut-over copies such keys anew if they differ, or are too large to tell.
 
 // turnBits are the low bits of a mender's position, below its turn.
 const turnBits = 40
@@ -48,7 +48,7 @@ func (c *comparison) rehearse(ctx context.Context) error {
 func (c *comparison) settle(ctx context.Context, mender *sink) error {
 	if err := c.rehearse(ctx); err != nil {
 		return err
-	} else if err := c.clearTimedHashes(ctx); err != nil {
+	} else if err := c.compareInPages(ctx); err != nil {
 		return err
 	} else if err := c.mend(ctx, mender); err != nil {
 		return err
