@@ -9,3 +9,5 @@ Model testers who had not written the changes read them. All were as strict as b
 | `TestARouteThatLeadsNowhereIsAskedForByName` | It is narrower, [with good reason](old-disks.md) |
 | The simulation's reclaim notices | All stand until withdrawn, so no seed has one that expires |
 | `scenarios/revive_test.go` | Its nodes have synchronized clocks. Without that a disk of 0.8 does not count the test's hour of downtime, as the [guarantees](../../docs/guarantees.md#clocks) say. Older disks have no anchor, and never look at it |
+| `follow_sources`, case `lossy_failover` | It now takes an operator's step |
+| `parked_home_locks` | It no longer covers the default growth |
