@@ -11,3 +11,5 @@
 A check of every deletion was built and is not in the simulation, since its runs with all seeds and all plants did not end in time. It failed a node that gave up a copy, or a child's rows in one,
 unless another copy had been on a machine without a notice since the verdict was sent. It caught two of the three planted deletions of a last copy.
 Nothing checks on each step that links and room suffice: the bound is still asked once a second, and only without unannounced faults.
+
+A check that judges every deletion of a copy by the true disks waits in [`judging-deletions.patch`](../judging-deletions.patch). It passed all seeds, and catches two of three planted deletions. The full run of the plants did not finish with it.

@@ -175,6 +175,10 @@ func TestRealLossIsNoticed(t *testing.T) {
 				copyDir(data, images+"/"+id)
 			}
 		}
+		if gateways := c.ids("gateway"); rollBack { // or they would refuse each shard whose members have changed since
+			c.do("crash", gateways...)
+			c.do("restart", gateways...)
+		}
 		c.do("restart", nodes...)
 		c.heal()
 		time.Sleep(3 * time.Second)
