@@ -66,9 +66,6 @@ var mutants = []struct {
 	{"an old disk that votes", notLinearizable, []edit{
 		{"core/replica/install.go", "h.Resume(last); resumed > 0 {", "h.Resume(last); resumed >= 0 {\nfor _, r := range h.ordered {\nr.voice.endDoubt(func(uint64) bool { return true })\n}"},
 	}},
-	{"a lone voter that elects itself after a restart", notLinearizable, []edit{
-		{"base/cluster/tally.go", "half == Incoming && 2*", "all > 1 && half == Incoming && 2*"},
-	}},
 	{"keeping a script whose rows have changed", notLinearizable, []edit{
 		{"core/replica/serve/concurrency.go", "case row != nil || ", "case "},
 	}},

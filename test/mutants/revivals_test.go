@@ -10,6 +10,8 @@ func TestRevivalMutants(t *testing.T) {
 		caughtBy catcher
 		edit     edit
 	}{
+		"a lone voter that elects itself after a restart": {revives("parked_on_one"),
+			edit{"base/cluster/tally.go", "half == Incoming && 2*", "all > 1 && half == Incoming && 2*"}},
 		"two doubtful voters elect": {revives("parked_on_two"),
 			edit{"base/cluster/tally.go", "2*toleratedOldDisks > all", "all == 1"}},
 		"three doubtful voters elect": {revives("down_to_three"),

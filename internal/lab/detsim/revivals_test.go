@@ -49,6 +49,7 @@ func TestOldDisksReviveNoShard(t *testing.T) {
 		play   func(*world)
 		hazard string
 	}{
+		"parked on one":  {told(func(s *stage) { s.restoreShrunkenShard(1, loneVoterRolledBack) }), loneVoterRolledBack},
 		"parked on two":  {told((*stage).restoreTwoVoters), twoVotersRestored},
 		"down to three":  {told((*stage).restoreThreeVoters), threeVotersRestored},
 		"moved":          {told((*stage).restoreMovedVoters), movedVotersRestored},
