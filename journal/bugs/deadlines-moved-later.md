@@ -12,3 +12,5 @@ A spot interruption after a removal replaced the earlier deadline.
 **Cost.** After a long outage of the service or the process, such a notice is due at once. A node that has never had a clean poll since the boot still counts from the first sight.
 
 **Test.** `TestAnUntimedNoticeCountsFromTheLastPollThatShowedNone` and `TestASpotNoticeOnlyShortensARemovalFromAGroup`.
+
+At first the simulated cloud left the notices' mark behind when it switched a machine off. The scenarios' tests found that.
