@@ -47,17 +47,15 @@ func TestFirstDeadlineMutant(t *testing.T) {
 
 func TestMendMutants(t *testing.T) {
 	t.Parallel()
-	for name, e := range map[string]edit{
-		"a patch from ahead of the stored rows": {"core/replica/mend.go", "return r.stored >= s.Applied,", "return true,"},
-		"a patch from behind the stored rows":   {"core/node/mend.go", "MinIndex: m.least,", "MinIndex: 0,"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if b := writeOverlay(t, []edit{e}); *plant {
-				catchInSeeds(t, b, mendChanged, "-promises=false")
-			}
-		})
-	}
+	t.Run("a patch from ahead of the stored rows", func(t *testing.T) {
+		t.Parallel()
+		if b := writeOverlay(t, []edit{{"core/replica/mend.go", "return r.stored >= s.Applied,", "return true,"}}); *plant {
+			catchInSeeds(t, b, mendChanged, "-promises=false")
+		}
+	})
+	t.Run("a patch from behind the stored rows", func(t *testing.T) {
+		simulated("TestAMendWaitsForASourceThatIsBehind", mendChanged).catch(t, edit{"core/node/mend.go", "MinIndex: m.least,", "MinIndex: 0,"})
+	})
 	t.Run("holes that a patch lacks are left", func(t *testing.T) {
 		simulated("TestAShardHealsWhileEachRowIsSoundSomewhere", mendChanged).catch(t, edit{"core/node/mend.go", "patch.Lacks()", "nil"})
 	})

@@ -3,9 +3,12 @@ package detsim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // Every replica loses over a third of its rows. No patch from one source alone need be enough.
@@ -20,22 +23,63 @@ func TestAShardHealsWhileEachRowIsSoundSomewhere(t *testing.T) {
 			w.call(w.gateways[0], k, request{verb: "SET", value: "v"})
 		}
 		span := w.spec.FoundingMap().Span(0)
-		var keys [][]byte
-		w.leader(0).image.rows.Scan(span, func(key, _ []byte) bool {
-			keys = append(keys, key)
-			return true
-		})
+		keys := storedKeys(w.leader(0), span)
 		for i, m := range w.members(0) {
 			from := i * len(keys) / 8
 			m.image.badBlocks[0] = &badBlock{span, rows.Span{Lo: keys[from], Hi: keys[from+len(keys)*3/8]}, w.now}
 		}
-		if !w.await(healTime, func() bool {
-			return !slices.ContainsFunc(w.running(), func(m *machine) bool { return len(m.image.badBlocks) > 0 })
-		}) || w.reached[patchLacking] == 0 {
+		if !w.await(healTime, w.noBadBlocks) || w.reached[patchLacking] == 0 {
 			t.Errorf("%d of five replicas were mended, from %d patches with holes", w.reached[badBlockMended], w.reached[patchLacking])
 		}
 		w.heal()
 		w.useEveryKey()
 		w.checkHistory()
 	})
+}
+
+// Four replicas lose the same rows, so each must ask the fifth, which has not applied the writes to them.
+// The writes are enough for a checkpoint, and few enough for the log to keep them all.
+func TestAMendWaitsForASourceThatIsBehind(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.setup.profile, w.setup.checkpointBytes, w.setup.copyTime = scripted, 4<<10, w.setup.networkDelay*20
+		w.foundAndSettle()
+		w.startTraffic()
+		members := w.members(0)
+		at := slices.IndexFunc(members, func(m *machine) bool { return m != w.leader(0) })
+		behind := members[at]
+		release := w.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &behind.host && len(f.Shard) > 0 })
+		for i := range 30 {
+			w.call(w.gateways[0], &key{name: fmt.Sprint("row", i)}, request{verb: "SET", value: strings.Repeat("v", 200)})
+		}
+		span := w.spec.FoundingMap().Span(0)
+		keys := storedKeys(w.leader(0), span)
+		for _, m := range slices.Delete(members, at, at+1) {
+			bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[len(keys)/2]}, w.now}
+			m.image.badBlocks[0], m.drive.found[bad] = bad, true
+		}
+		w.pass(time.Second)
+		if w.reached[badBlockMended] > 0 || w.reached[patchLacking] == 0 {
+			t.Errorf("with the source behind, %d replicas were mended, from %d patches with holes", w.reached[badBlockMended], w.reached[patchLacking])
+		}
+		release(true)
+		if !w.await(healTime, w.noBadBlocks) || w.reached[badBlockMended] == 0 {
+			t.Errorf("%d of four replicas were mended once the source could catch up", w.reached[badBlockMended])
+		}
+		w.heal()
+		w.useEveryKey()
+		w.checkHistory()
+	})
+}
+
+func storedKeys(m *machine, span rows.Span) (keys [][]byte) {
+	m.image.rows.Scan(span, func(key, _ []byte) bool {
+		keys = append(keys, key)
+		return true
+	})
+	return keys
+}
+
+func (w *world) noBadBlocks() bool {
+	return !slices.ContainsFunc(w.running(), func(m *machine) bool { return len(m.image.badBlocks) > 0 })
 }
