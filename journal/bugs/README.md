@@ -12,6 +12,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Django Channels loses more messages than on Valkey when consumers end](channels-loses-messages.md)
 - [`PUBSUB CHANNELS` fails at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
+- [redis-py cannot `publish()` on the cluster port](cluster-publish-refused.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
 - [An export could crash Redis 7.2](export-crashes-older-servers.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
@@ -40,13 +41,17 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [A backup that is resumed after `recover` is called whole](resume-after-recover-is-whole.md)
 - [TIME went back between scripts](script-time-goes-back.md)
+- [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
 - [socket.io loses and swaps events](socket-io-loses-order.md)
+- [A stray key's expiry ends the follower](stray-expiry-ends-follower.md)
+- [`--successor` does not move go-redis or redis-py](successor-does-not-move.md)
 - [A long title in a password file is a password](title-is-a-password.md)
 - [Tokens outlast their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
+- [Seven failing seeds were never traced](untraced-seeds.md)
 - [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
 - [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
 - [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
@@ -103,6 +108,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The only new copy crashed, and lacked the writes that were confirmed during its fetch](copy-lacks-the-writes-of-its-fetch.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
 - [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
+- [A cut-over brought back a large hash's expired fields](cut-over-revives-expired-fields.md)
 - [A cut-over exited 0 without having shown that the sides are equal](cut-over-without-proof.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
 - [One wrong clock kept shards from parking](dated-notice-on-a-wrong-clock.md)
@@ -361,6 +367,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
 - [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
+- [Three failing seeds of `92107043`, and seven that cannot be replayed](three-failing-seeds.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
 - [A refusal used up a token](token-spent-by-a-refusal.md)
