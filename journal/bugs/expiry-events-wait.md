@@ -10,4 +10,4 @@
 
 **Cost.** While alarms keep all four of a node's sweeps busy, other garbage waits unless its shard is in debt.
 
-**Test.** `TestExpiriesDoNotWaitForADeletion`, `TestExpiriesOfManyShardsDoNotQueue`, `expiry_events_wait_for_a_deletion.py` and `expiry_events_queue_by_shard.py`. The last needs a quiet machine: at a load of 88 on 32 cores its median was 0.35 s, and it failed.
+**Test.** `TestExpiriesDoNotWaitForADeletion`, `TestExpiriesOfManyShardsDoNotQueue`, `expiry_events_wait_for_a_deletion.py` and `expiry_events_queue_by_shard.py`. The last held three times on a quieter machine, with medians of 0.01 to 0.10 s. At a load of 88 on 32 cores its median was 0.35 s, and it failed.
