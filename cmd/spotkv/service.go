@@ -28,7 +28,7 @@ type serviceFlags struct {
 	LogFormat        string     `default:"text" enum:"text,json" help:"One of text and json."`
 	HTTP             string     `name:"http" placeholder:"HOST:PORT" help:"Serve the status page, metrics, health checks and profiles here."`
 	HTTPFD           uint       `name:"http-fd" placeholder:"N" help:"Serve them on an inherited listening socket instead."`
-	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their passwords, one a line, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
+	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their password, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
 	// Ticking always saves a quiet cell about a quarter of its CPU and half of its packets, and adds some 6 ms to a request. That is why

@@ -1,4 +1,4 @@
-# A long title in a password file is a password (open)
+# A long title in a password file was a password
 
 **Found by** a model-made reading of the project's records.
 
@@ -6,12 +6,12 @@
 
 **Cause.** Every line is a password, and a password may have any form. The same two lines are a valid file in the middle of a rotation, so no rule on its text can refuse one and take the other.
 
-**Fix.** None short of a new way to give several passwords, such as a file for each, and refusing today's files of several lines. That would stop the gateways of anyone who upgrades during a rotation. Lines of under 12 characters are refused.
-A [users file](../users.md) is such a way, and has neither this bug nor that of the short password. Password files still work, and keep both.
+**Fix.** A file has one bare line, or `spotkv-password:` before every line. Anything else is refused, so no line is a password by accident. The rule on the length of lines beside others is gone.
 
 **What else was tried.** Judging lines by their form, which [refused real passwords](password-beside-another.md).
 On paper, taking a second line only at a reload. That catches every title at the start, but any gateway that is restarted or replaced during a rotation would refuse to start, and spot machines are replaced at any time.
+A file for each password would need a restart to begin a rotation. The users file's `>` as the mark would change the meaning of a lone password that begins with it.
 
-**Cost.** None.
+**Cost.** A process that is upgraded in the middle of a rotation refuses its file, and says why. The changelog has the step.
 
-**Test.** `TestOpenBugALongTitleIsAPassword`.
+**Test.** `TestATitleIsNoPassword`, and `test/faults/password_lines.py`.

@@ -14,7 +14,7 @@ def story():
 
     def takes(*passwords):
         with open(fleet.path("password"), "w") as file:
-            file.write("".join(line + "\n" for line in passwords))
+            file.write(password_file(passwords))
         client = fleet.gateway("--password-file", fleet.path("password"))
         return all(client("AUTH", password) == "OK" for password in passwords)
 

@@ -24,7 +24,7 @@ func (c *cluster) rotatePassword(t *testing.T) {
 		file, logged  string
 		oldOK, nextOK bool
 	}{
-		{password + "\n" + next, reloaded, true, true},
+		{"spotkv-password: " + password + "\nspotkv-password: " + next, reloaded, true, true},
 		{"", "the file is empty", true, true},
 		{next, reloaded, false, true},
 		{password, reloaded, true, false},

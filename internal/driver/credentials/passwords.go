@@ -12,16 +12,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unicode"
 
 	"github.com/spotkv/spotkv/internal/redis/acl"
 )
 
 const (
 	maxPasswordBytes = 1024
-	// minPasswordBytes holds off loopback, and for a new line in a file of several. It rules out what tools
-	// print for a missing value, such as None or undefined, a brace or --- on a line of its own, and the tail of a wrapped line.
+	// passwordMark begins each line of a file that has several passwords. Any text can be one, so nothing else tells it from a title.
+	passwordMark = "spotkv-password:"
+	// minPasswordBytes holds off loopback. It rules out what tools print for a missing value, such as None or undefined.
 	minPasswordBytes = 12
-	// maxPasswords is enough for a rotation, and few enough that a key or a certificate is not taken for passwords.
+	// maxPasswords is enough for a rotation.
 	maxPasswords = 4
 	maxFileBytes = 16 << 10
 )
@@ -38,7 +40,7 @@ type Passwords struct {
 
 var (
 	errShort = fmt.Errorf("it needs a password of at least %d characters", minPasswordBytes)
-	errStray = fmt.Errorf("every line is a password, so each needs at least %d characters: remove any markup, and join a wrapped line", minPasswordBytes)
+	errStray = fmt.Errorf("a file has one password and nothing else, or %q before each: remove any title or markup, and join a wrapped line", passwordMark)
 )
 
 // Fixed returns a password that never changes, or nil for the empty one.
@@ -53,7 +55,7 @@ func Fixed(password string) *Passwords {
 
 // Load returns the passwords in a file or, if none is named, the one in a variable.
 func Load(path, variable string) (*Passwords, error) {
-	lines, err := read(path, variable, nil)
+	lines, err := read(path, variable)
 	if len(lines) == 0 {
 		return nil, err
 	}
@@ -64,7 +66,7 @@ func Load(path, variable string) (*Passwords, error) {
 
 // First returns the password that a client presents, from where Load looks.
 func First(path, variable string) (string, error) {
-	lines, err := read(path, variable, nil)
+	lines, err := read(path, variable)
 	if len(lines) == 0 {
 		return "", err
 	}
@@ -77,7 +79,7 @@ func (p *Passwords) Reload() (int, error) {
 	if p == nil || p.path == "" {
 		return 0, nil
 	}
-	lines, err := read(p.path, "", p)
+	lines, err := read(p.path, "")
 	if err != nil {
 		return 0, err
 	}
@@ -122,7 +124,7 @@ func (p *Passwords) Accepts(given []byte) bool {
 	return p == nil || acl.Accepts(*p.digests.Load(), sha256.Sum256(given))
 }
 
-func read(path, variable string, current *Passwords) ([]string, error) {
+func read(path, variable string) ([]string, error) {
 	text, source, err := os.Getenv(variable), variable, error(nil)
 	if path != "" {
 		source = path
@@ -132,7 +134,7 @@ func read(path, variable string, current *Passwords) ([]string, error) {
 	}
 	var lines []string
 	if err == nil && path != "" {
-		lines, err = split(text, current)
+		lines, err = split(text)
 	} else if err == nil {
 		lines, err = []string{text}, check(text)
 	}
@@ -156,8 +158,7 @@ func readFile(path string, maxBytes int) (string, error) {
 }
 
 // split ignores what editors add: a byte order mark, blank lines and the ends of lines.
-// A short line may stand beside others only if it is one of the current passwords, which may be nil.
-func split(text string, current *Passwords) (lines []string, err error) {
+func split(text string) (lines []string, err error) {
 	for _, line := range strings.FieldsFunc(strings.TrimPrefix(text, "\uFEFF"), func(r rune) bool { return r == '\r' || r == '\n' }) {
 		if strings.TrimSpace(line) != "" {
 			lines = append(lines, line)
@@ -169,7 +170,11 @@ func split(text string, current *Passwords) (lines []string, err error) {
 		return nil, fmt.Errorf("the file has %d lines, and may have at most %d passwords", len(lines), maxPasswords)
 	}
 	for i, line := range lines {
-		if err = check(line); err == nil && len(lines) > 1 && isShort(line) && (current == nil || !current.Accepts([]byte(line))) {
+		password, marked := strings.CutPrefix(strings.TrimLeftFunc(line, unicode.IsSpace), passwordMark)
+		if marked {
+			lines[i] = strings.TrimPrefix(password, " ")
+		}
+		if err = check(lines[i]); err == nil && len(lines) > 1 && !marked {
 			err = errStray
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -24,7 +25,7 @@ func TestPasswordFilesAsEditorsSaveThem(t *testing.T) {
 		}
 	}
 	for content, cause := range map[string]string{
-		" \n": "empty", "\xff\xfeo\x00k\x00": "UTF-16", "# ours\nsesame\n": "at least 12", "a\nb\nc\nd\ne\n": "at most 4", strings.Repeat("x", 1025): "longer",
+		" \n": "empty", "\xff\xfeo\x00k\x00": "UTF-16", "# ours\nsesame\n": "remove any title", passwordMark + " \n": "white space", "a\nb\nc\nd\ne\n": "at most 4", strings.Repeat("x", 1025): "longer",
 	} {
 		write(t, path, content)
 		if _, err := Load(path, ""); err == nil || !strings.Contains(err.Error(), cause) || !strings.Contains(err.Error(), path) {
@@ -32,6 +33,8 @@ func TestPasswordFilesAsEditorsSaveThem(t *testing.T) {
 		}
 	}
 }
+
+func marked(password string) string { return passwordMark + " " + password }
 
 const secret = "Qm7vXr2LpT9sKd4WzN8cHy3BfJ6uAe5G"
 
@@ -60,7 +63,7 @@ func TestAPasswordOfAnyFormCanRotate(t *testing.T) {
 	}
 	for _, old := range all {
 		for _, between := range []string{"\n", "\r", "\r\n \r\n"} {
-			write(t, path, old+between+secret)
+			write(t, path, marked(old)+between+marked(secret))
 			if p, err := Load(path, ""); err != nil || !p.Accepts([]byte(old)) || !p.Accepts([]byte(secret)) {
 				t.Errorf("%q, then %q: %v", old, between, err)
 			}
@@ -73,7 +76,7 @@ func TestAShortPasswordThatIsInUseCanRotate(t *testing.T) {
 	for _, old := range []string{"sesame", "pw", "[x]", "# hash", "---"} {
 		write(t, path, old)
 		p, _ := Load(path, "")
-		write(t, path, old+"\n"+secret)
+		write(t, path, marked(old)+"\n"+marked(secret))
 		if _, err := p.Reload(); err != nil || !p.Accepts([]byte(old)) || !p.Accepts([]byte(secret)) {
 			t.Errorf("%q: %v", old, err)
 		}
@@ -116,7 +119,7 @@ func TestABadFileLeavesTheLastPasswords(t *testing.T) {
 		content      string
 		count        int
 		oldOK, newOK bool
-	}{{"old-password\nnew-password", 2, true, true}, {"", 0, true, true}, {"new-password", 1, false, true}} {
+	}{{marked("old-password") + "\n" + marked("new-password"), 2, true, true}, {"", 0, true, true}, {"new-password", 1, false, true}, {marked("old-password"), 1, true, false}} {
 		write(t, path, step.content)
 		n, err := p.Reload()
 		if n != step.count || (err != nil) != (n == 0) || p.Accepts([]byte("old-password")) != step.oldOK || p.Accepts([]byte("new-password")) != step.newOK || p.Accepts(nil) {
@@ -125,12 +128,29 @@ func TestABadFileLeavesTheLastPasswords(t *testing.T) {
 	}
 }
 
-func TestOpenBugALongTitleIsAPassword(t *testing.T) {
+func TestATitleIsNoPassword(t *testing.T) {
 	const title = "production-gateway"
 	path := filepath.Join(t.TempDir(), "password")
-	write(t, path, title+"\n"+secret)
-	if p, err := Load(path, ""); err == nil && p.Accepts([]byte(title)) {
-		t.Skip("the title of a password file lets a client in")
+	write(t, path, secret)
+	running, _ := Load(path, "")
+	for _, content := range []string{title + "\n" + secret, secret + "\n" + title, title + "\n" + marked(secret), marked(secret) + "\n" + title} {
+		write(t, path, content)
+		if _, err := Load(path, ""); !errors.Is(err, errStray) {
+			t.Errorf("%q at a start: %v", content, err)
+		}
+		if _, err := running.Reload(); err == nil || running.Accepts([]byte(title)) || !running.Accepts([]byte(secret)) {
+			t.Errorf("%q at a reload: %v", content, err)
+		}
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+func TestAProcessStartsWhileAShortPasswordRotates(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "password")
+	write(t, path, marked("sesame")+"\n"+marked(secret))
+	if p, err := Load(path, ""); err != nil || !p.Accepts([]byte("sesame")) || !p.Accepts([]byte(secret)) || p.Expose() == nil {
+		t.Errorf("want both passwords, on loopback alone: %v", err)
+	}
+	if first, err := First(path, ""); first != "sesame" {
+		t.Errorf("a client presents %q: %v", first, err)
+	}
 }

@@ -20,7 +20,7 @@ func TestAConnectionEndsWithItsPassword(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	write("the-old-password\nthe-new-password")
+	write("spotkv-password: the-old-password\nspotkv-password: the-new-password")
 	passwords, err := credentials.Load(path, "")
 	if err != nil {
 		t.Fatal(err)
