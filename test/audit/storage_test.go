@@ -45,10 +45,11 @@ func flipMiddleBit(t *testing.T, path string) {
 }
 
 // Blocks go bad under a running node. Its replicas have just arrived, so each is one file, with no unused part.
+// With five spot machines each holds every shard, so the planner has no copy to level, and all that is copied is due to the blocks.
 func TestOneBadBlockCostsOneReplica(t *testing.T) {
 	t.Parallel()
 	const bad = 4
-	c := startCluster(t, "--nodes", "6", "--replace-after", "1s")
+	c := startCluster(t, "--nodes", "5", "--pools", "5", "--replace-after", "1s")
 	c.startBallast(20_000).stop()
 	reclaimed := c.ids("pool-1")
 	survivors := without(c.ids("spot"), reclaimed...)
@@ -83,7 +84,7 @@ func TestOneBadBlockCostsOneReplica(t *testing.T) {
 	after := c.holdings()[victim.ID]
 	copied := after.Received.Bytes - before.Received.Bytes
 	t.Logf("%d replicas were damaged; %d bytes were copied to a node that holds %d", damaged(), copied, after.Bytes)
-	if damaged() != bad || copied > after.Bytes*3*bad/shards {
+	if damaged() != bad || copied > after.Bytes*(2*bad-1)/shards {
 		t.Errorf("%d bad blocks cost more than their replicas", bad)
 	}
 	if _, err := os.Stat(filepath.Join(victim.Data, "replicas.aside")); err == nil || c.machine(victim.ID).PID != victim.PID {
