@@ -10,7 +10,7 @@ import (
 // Once returns a client for one write or transaction, which carries a token. However often that request is made, by any
 // client or through any gateway, it applies once and gets its first reply. So it may be repeated after [ErrUnknown].
 // [ErrNotApplied] then speaks only of that repeat.
-// Another request on the same hash tags with that token fails with the code TOKENUSED. [ErrConflict] or an exceeded limit leaves the token unused.
+// Another request with that token, whose first key has the same hash tag, fails with the code TOKENUSED. [ErrConflict] or an exceeded limit leaves the token unused.
 //
 // The token is remembered for keep after the request has run. Zero means ten minutes. Reads do not carry it.
 func (c *Client) Once(token string, keep time.Duration) *Client {

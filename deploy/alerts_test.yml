@@ -189,7 +189,7 @@ tests:
         alertname: SpotkvMachineFull
         exp_alerts:
           - exp_labels: {cluster: a, instance: n1, severity: page}
-            exp_annotations: {summary: "n1 is full, and its shards refuse new data"}
+            exp_annotations: {summary: "n1 is full. A shard refuses new data unless three of its voters have room"}
   - name: little disk, beside much data or none
     interval: 1m
     input_series:

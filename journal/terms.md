@@ -15,6 +15,9 @@ Their checks are in `test/faults/terms.txt`. They show the term, so they fail, a
 | `recover` cannot vouch without a condition | The survivor's peers died, or recovered the shard without it and then died | Yes. The plan now states the condition |
 | Disks drop synced data | The write was dropped, or never came | Yes |
 | `cjson` text depends on order | Two orders are stored already | Only as a choice: one order would break stored texts. It is a difference from Valkey, and no loss |
+| A copy needs time and room | None. Bytes that no lasting disk has received are gone | Yes. Where some machine had both and the shard is lost all the same, it is a known issue |
+| The promise is about pools | None. Five voters in three zones put two in one, and three are left after it | Yes, for five voters in three zones |
+| A shard needs a way to its majority | The others are dead, or cut off and serving | Yes |
 | A parked shard waits after one more fault | The other voter is dead, or cut off | Only for this design. Voters without rows could keep a majority, and [were not built](bugs/parked-then-one-fault.md). No answer is wrong |
 
 A token does not order writes. One that was given up may still land after a later write, once. To settle it, send it again until it is answered, and only then go on.

@@ -1,4 +1,4 @@
-# With teams, repairs take longer and a wave moved five times its bytes
+# With teams, repairs take longer and a wave moved five times its bytes (open in part)
 
 **Found by** two tests of the planner's model, whose limits were then [raised](../changed-tests/teams.md). All figures are the model's.
 
@@ -35,3 +35,4 @@ So no order of copies gives 5 s, and neither does scattering the lazy voters, wh
 Deciding every shard before the first order gained nothing: 5.0 to 8.4 s. Standbys, which are the default, need no copy.
 
 **Test.** `TestAWavesStandbysAreRebuiltInTheirZone` and `TestPoolAndOneMoreSilently`, with [these limits](../changed-tests/repairs-and-seeds.md).
+The first limits, 5 s and 1.1 times the bytes, stand in `TestOpenBugAPoolAndOneMoreLeaveShardsOnThreeCopiesForOverFiveSeconds` and `TestOpenBugAWaveMovesTwiceItsBytes`.

@@ -80,7 +80,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is full, and its shards refuse new data"
+          summary: "{{ $labels.instance }} is full. A shard refuses new data unless three of its voters have room"
       - alert: SpotkvDiskLow
         expr: spotkv_node_disk_free_bytes < spotkv_node_replica_bytes / 4 or spotkv_node_disk_free_bytes < 1e9
         for: 15m

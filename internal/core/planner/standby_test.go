@@ -122,6 +122,20 @@ func TestAWavesStandbysAreRebuiltInTheirZone(t *testing.T) {
 	}
 }
 
+func TestOpenBugAWaveMovesTwiceItsBytes(t *testing.T) {
+	t.Parallel()
+	m := settled(t, benchFleet)
+	lost := held(m.pool(0))
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.run(90 * time.Second)
+	m.join(0, 6)
+	m.rebuildStandbys(time.Hour)
+	m.settle(time.Hour)
+	if moved := float64(m.copied) / lost; moved > 1.1 {
+		t.Skipf("expected to fail: it moved %.2f times the bytes that it took (journal/bugs/teams-repair-slowly.md)", moved)
+	}
+}
+
 func TestSurvivorsTakeTheStandbysIfNoReplacementComes(t *testing.T) {
 	t.Parallel()
 	m := settled(t, benchFleet)

@@ -131,6 +131,16 @@ func TestPoolAndOneMoreSilently(t *testing.T) {
 	m.checkWhole(t)
 }
 
+func TestOpenBugAPoolAndOneMoreLeaveShardsOnThreeCopiesForOverFiveSeconds(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty)
+	m.reclaim(0, append(m.pool(0), m.pool(4)[0])...)
+	m.run(5 * time.Second)
+	if n := m.count(func(s *replicaSet) bool { return m.safe(s) <= 3 }); n > 0 {
+		t.Skipf("expected to fail: %d shards are still down to three (journal/bugs/teams-repair-slowly.md)", n)
+	}
+}
+
 // threePools takes three pools of one zone and two families, and returns the model
 // after the deadline.
 func threePools(tb testing.TB, l layout, parking bool) *model {

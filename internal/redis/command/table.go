@@ -291,7 +291,7 @@ func table() []group {
 			def("cluster", -2, 0, none, nil, "SLOTS | SHARDS | NODES | INFO | MYID | MYSHARDID | KEYSLOT name | REPLICAS id", "On the port for cluster mode, names the gateway for every slot. On the usual port it fails, which tells clients to use standalone mode."),
 			def("time", 1, 0, none, timeNow, "", "Returns the time: the gateway's, or in a script or transaction the shard's."),
 			def("memory", -2, 0, second, memory, "USAGE key [SAMPLES n]", "Returns the bytes that a key takes in one replica."),
-			def("wait", 3, 0, none, wait, "replicas timeout", "Returns 2 at once: a write is on at least three disks when it is acknowledged."),
+			def("wait", 3, 0, none, wait, "replicas timeout", "Returns 2 at once: a write is on at least three disks when it is acknowledged. A shard that parks later keeps fewer."),
 			def("waitaof", 4, 0, none, waitAOF, "local replicas timeout", "Returns 1 and 2 at once, for the same reason."),
 			def("dbsize", 1, 0, none, nil, "", "Counts the database's keys, by asking every shard."),
 			def("flushdb", -1, Write|Guarded, none, nil, "[SYNC | ASYNC]", "Deletes the database's keys, in steps."),
