@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -36,7 +37,7 @@ func TestImportDuringAWaveAndExportTheSameDigest(t *testing.T) {
 	s := up(t, workDir(t), "--no-namespaces", "--nodes", "12")
 	s.ends(s.operate("import", "--from", file), 1, "--skip-unsupported")
 
-	importing := s.operate("import", "--from", file, "--skip-unsupported", "--rate-mb", "1")
+	importing := s.operate("import", "--from", file, "--keys", strconv.Itoa(valkey.Keys()), "--skip-unsupported", "--rate-mb", "1")
 	s.must(importing.Start())
 	s.until("the import is under way", func() bool { return s.client.DBSize(t.Context()).Val() > 0 })
 	spot := s.machines(func(m provider.Machine) bool { return m.Role == provider.Spot })

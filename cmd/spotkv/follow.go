@@ -62,8 +62,8 @@ func (f *followFlags) source() (s follow.Source, err error) {
 
 func (c *importCommand) checkLive() error {
 	switch {
-	case len(c.From)+len(c.More)+len(c.Match) > 0 || c.SkipUnsupported || c.Partial || c.Keys != nil || c.VerifyOnly || c.Existing != backup.Refuse || c.RateMB != nil:
-		return errors.New("a follow copies all of a server into an empty cluster, and takes no file, --match, --skip-unsupported, --partial, --keys, --verify-only, --existing or --rate-mb")
+	case len(c.From)+len(c.More)+len(c.Match) > 0 || c.SkipUnsupported || c.Partial || c.Keys != nil || c.CountExpired || c.VerifyOnly || c.Existing != backup.Refuse || c.RateMB != nil:
+		return errors.New("a follow copies all of a server into an empty cluster, and takes no file, --match, --skip-unsupported, --partial, --keys, --count-expired, --verify-only, --existing or --rate-mb")
 	case len(c.Follow) == 0 && !c.Abandon:
 		return errors.New("--follow must name the source")
 	case c.WritesStopped && !c.CutOver:

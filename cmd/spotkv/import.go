@@ -19,7 +19,8 @@ type importCommand struct {
 	From            []string `sep:"none" placeholder:"FILE.rdb" help:"A snapshot from Redis or Valkey, on this machine. For a cluster, name the file of every shard."`
 	More            []string `arg:"" optional:"" name:"file" help:"More files, so that --from move-*.rdb works."`
 	SkipUnsupported bool     `help:"Leave out keys of a type that spotkv lacks or past its limits, and list them on standard error."`
-	Keys            *int64   `placeholder:"N" help:"How many keys the source has, on all its masters and in all databases, counted just after the files were taken. Files with fewer are refused. Those of a cluster need it."`
+	Keys            *int64   `placeholder:"N" help:"How many keys the source has, on all its masters and in all databases, counted just after the files were taken. Files with another number are refused. All but an export need it."`
+	CountExpired    bool     `help:"Let keys that have expired since count toward --keys, though they could hide as many missing ones."`
 	Partial         bool     `help:"Import files that may lack keys, such as those of only some shards of a cluster."`
 	followFlags
 	loadFlags
@@ -64,11 +65,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	if err := file.CheckWhole(c.Keys); err != nil && !c.Partial {
-		return fmt.Errorf("%w\nNothing was changed. Take a file of every shard while none is resharded, and pass the source's number of keys as --keys. To import only these, pass --partial", err)
-	}
 	if at := file.Oldest(); !at.IsZero() {
 		fmt.Printf("The data is as of %s, %s.\n", at.UTC().Format(time.RFC3339), humanize.Time(at))
+	}
+	if err := c.checkWhole(file); err != nil {
+		return err
 	}
 	sound := "The file is undamaged"
 	if len(paths) > 1 {
@@ -93,4 +94,16 @@ func (c *importCommand) Run(ctx context.Context) error {
 		fmt.Printf("An earlier run had imported %s of the keys.\n", humanize.Comma(earlier))
 	}
 	return c.report("Imported", tally, err)
+}
+
+// checkWhole refuses files that may lack keys, unless the operator has allowed for that.
+func (c *importCommand) checkWhole(files *backup.RDBFiles) error {
+	err := files.CheckWhole(c.Keys)
+	switch blurred := errors.Is(err, backup.ErrCountBlurred); {
+	case err == nil || c.Partial || (blurred && c.CountExpired):
+		return nil
+	case blurred:
+		return fmt.Errorf("%w\nNothing was changed. If you counted just after taking the files, pass --count-expired", err)
+	}
+	return fmt.Errorf("%w\nNothing was changed. Stop writes and resharding, take a new file of every master, and pass the sum of their keys in INFO keyspace as --keys. To import only these, pass --partial", err)
 }

@@ -1,4 +1,4 @@
-# Files that lacked keys were imported as whole (open)
+# Files that lacked keys were imported as whole
 
 **Found by** a model tester, on real processes (`test/faults/import_beside_a_resharding.py`). Too few files and a renamed base were known.
 
@@ -6,13 +6,15 @@
 
 **Cause.** A file says neither which slots its server owned, nor that one was open. The import guessed from long runs of empty slots.
 
-**Fix.** Several files, or one that marks itself as a shard's, need the source's number of keys (`--keys`), and must hold at least so many. Two of a cluster's files with keys of one slot are refused. `--partial` is the operator's word to go on.
+**Fix.** Every file that a server wrote needs the source's number of keys (`--keys`), since one shard of Redis 7.2 has no mark, and a replica's renamed base is the very snapshot that it was sent.
+The files' live keys must be exactly so many. Two of a cluster's files with keys of one slot are refused. `--partial` is the operator's word to go on. An export has no settings in it, and needs no count.
 
-**Cost.** One more step, and a script that imports a cluster's files must change.
+Keys that expire between the files and the count could hide as many missing ones, and nothing tells when the count was made. So files that reach it only with expired keys are refused too, with the number in doubt, until the operator passes `--count-expired`.
 
-**Still so.**
-- Keys that expire between the files and the count can hide as many missing ones. Requiring equality would refuse every source that has lifetimes.
-- One file of a cluster of Redis 7.2 or earlier has no mark. A replica's renamed base of a log is the very snapshot that it was sent. Without `--keys` both pass, though the import now prints the data's date.
-  Requiring `--keys` of every file was weighed. It would break every import, and still pass a base whose later writes added no key.
+**What else was tried.** Asking for a count only of several files, or of one with a shard's mark, and taking any number above it. That passed both files above.
 
-**Tests.** `TestFilesOfShardsAreWholeOnlyByTheSourcesCount`, that script, and `TestOpenBugARenamedBaseOfALogPassesForASnapshot`.
+**What cannot be told.** An old snapshot with today's number of keys has old values. The import prints its date.
+
+**Cost.** One more step, and every script that imports a server's files must change.
+
+**Tests.** `TestFilesOfShardsAreWholeOnlyByTheSourcesCount`, `TestARenamedBaseOfALogDoesNotPassUncounted`, `TestExpiredKeysDoNotMakeUpForMissingOnes`, and that script.

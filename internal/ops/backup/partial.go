@@ -91,17 +91,26 @@ func (s *slotOwners) add(file *rdbFile, key []byte) (err error) {
 }
 
 // ErrUncounted means that only the source's number of keys can show whether some files hold them all.
-var ErrUncounted = errors.New("the files of shards do not show whether one is missing, or whether keys moved between them while they were taken")
+var ErrUncounted = errors.New("a server's files do not show whether they have all keys: a shard may be missing, keys may have moved meanwhile, or one may be the old base of a log")
 
-// CheckWhole returns an error if the files lack some of their source's keys, or may. It takes the source's number of keys, or nil.
+// ErrCountBlurred means that the files pass their count only with keys that may have expired before it was made.
+var ErrCountBlurred = errors.New("expired keys could hide missing ones")
+
+// CheckWhole returns an error if the files differ from their source, or may. It takes the source's number of keys, or nil.
+// That was counted after they were made, so it has all of their keys that still live, and any number of the others.
 func (f *RDBFiles) CheckWhole(keys *int64) error {
-	switch {
+	switch alive := f.Held - f.Lapsed; {
 	case f.Incomplete != nil:
 		return f.Incomplete
-	case keys != nil && f.Held < *keys:
-		return fmt.Errorf("the source has %d keys, and the files only %d", *keys, f.Held)
-	case keys == nil && (len(f.files) > 1 || slices.ContainsFunc(f.files, func(file *rdbFile) bool { return file.ofCluster })):
+	case keys == nil && len(f.files) == 1 && !f.files[0].ofServer: // an export appears only when it is whole
+	case keys == nil:
 		return ErrUncounted
+	case f.Held < *keys:
+		return fmt.Errorf("the source has %d keys, and the files only %d", *keys, f.Held)
+	case alive > *keys:
+		return fmt.Errorf("the files have %d keys that have not expired, and the source only %d, so it has changed since", alive, *keys)
+	case alive < *keys:
+		return fmt.Errorf("%w: the source had %d keys, and the files have %d, of which %d have expired. So up to %d may be missing", ErrCountBlurred, *keys, f.Held, f.Lapsed, *keys-alive)
 	}
 	return nil
 }

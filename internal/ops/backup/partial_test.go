@@ -96,7 +96,9 @@ func TestFilesOfShardsAreWholeOnlyByTheSourcesCount(t *testing.T) {
 		keys  *int64
 		want  string
 	}{
-		{pair[:1], nil, ""},
+		{pair[:1], nil, "do not show"}, // as a shard of Redis 7.2
+		{pair[:1], new(int64(2)), ""},
+		{pair[:1], new(int64(1)), "has changed since"},
 		{pair[:1], new(int64(3)), "only 2"},
 		{pair, nil, "do not show"},
 		{pair, new(int64(4)), "only 3"},
@@ -118,10 +120,20 @@ func TestFilesOfShardsAreWholeOnlyByTheSourcesCount(t *testing.T) {
 }
 
 // A replica's base is the very snapshot that it was sent.
-func TestOpenBugARenamedBaseOfALogPassesForASnapshot(t *testing.T) {
-	files, err := OpenRDB(t.Context(), []string{markedRDB(t, "\xfa\x08aof-base\x010", "a")}, nil, testOptions)
-	if err == nil && errors.Join(files.CheckWhole(nil), files.Close()) == nil {
-		t.Skip("expected to fail: it is accepted without --keys (journal/bugs/files-with-keys-missing.md)")
+func TestARenamedBaseOfALogDoesNotPassUncounted(t *testing.T) {
+	for path, want := range map[string]error{markedRDB(t, "\xfa\x08aof-base\x010", "a"): ErrUncounted, writeRDB(t, numbered("exported", 1)): nil} {
+		files, err := OpenRDB(t.Context(), []string{path}, nil, testOptions)
+		must(t, err)
+		if err := errors.Join(files.CheckWhole(nil), files.Close()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+func TestExpiredKeysDoNotMakeUpForMissingOnes(t *testing.T) {
+	const expired = "\xfd\x01\x00\x00\x00"
+	files, err := OpenRDB(t.Context(), []string{markedRDB(t, "", "a", "b"), markedRDB(t, expired, "c")}, nil, testOptions)
+	must(t, err)
+	must(t, errors.Join(files.CheckWhole(new(int64(2))), files.Close()))
+	wantError(t, files.CheckWhole(new(int64(3))), "up to 1 may be missing")
 }

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
@@ -36,8 +37,8 @@ type RDBFiles struct {
 	Useless map[string]Useless
 	// Incomplete is an ErrShardMissing or an ErrResharded, or nil.
 	Incomplete error
-	// Held counts all the files' keys, whether they match and fit or not.
-	Held int64
+	// Held counts all the files' keys, whether they match and fit or not. The lifetimes of the Lapsed ones had ended when the files were opened.
+	Held, Lapsed int64
 
 	files []*rdbFile
 	size  int64
@@ -50,9 +51,9 @@ type rdbFile struct {
 	*os.File
 	start, size int64
 	checksum    *uint64 // nil until the file has been read once
-	// saved and ofCluster are the rdb.Reader's.
-	saved     int64
-	ofCluster bool
+	// saved and ofServer are the rdb.Reader's.
+	saved    int64
+	ofServer bool
 }
 
 // OpenRDB checks all of each file, and that no two have a key in common. A key that a
@@ -133,7 +134,7 @@ func (f *rdbFile) eachKey(ctx context.Context, o *Options, visit keyVisitor) err
 		case errors.Is(err, io.EOF) && f.checksum != nil && *f.checksum != r.Checksum():
 			return fmt.Errorf("%s changed while it was being imported", f.Name())
 		case errors.Is(err, io.EOF):
-			f.checksum, f.saved, f.ofCluster = new(r.Checksum()), r.Saved, r.OfCluster
+			f.checksum, f.saved, f.ofServer = new(r.Checksum()), r.Saved, r.OfServer()
 			return nil
 		case errors.Is(err, rdb.ErrTruncated):
 			return fmt.Errorf("read %s: %w, or a length in it is corrupt: it ends at byte %d, in the middle of a record", f.Name(), err, f.size)
@@ -154,9 +155,12 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 	seen := &overlap{limit: cmp.Or(o.overlapKeys, overlapKeys)}
 	defer seen.close()
 	var owners slotOwners
+	opened := time.Now().UnixMilli()
 	err := f.eachKey(ctx, &Options{}, func(file *rdbFile, r *rdb.Reader, key rdb.Key) error {
 		if key.What != rdb.Functions {
-			f.Held++
+			if f.Held++; key.Expiry != 0 && key.Expiry <= opened {
+				f.Lapsed++
+			}
 			slots.add(key.Name)
 			if r.OfCluster {
 				f.Incomplete = cmp.Or(f.Incomplete, owners.add(file, key.Name))

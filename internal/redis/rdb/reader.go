@@ -19,9 +19,10 @@ type Reader struct {
 	Saved     int64
 	OfCluster bool
 
-	size    int64
-	version int
-	db      uint64
+	settings int
+	size     int64
+	version  int
+	db       uint64
 }
 
 var headerPattern = regexp.MustCompile(`^(?:REDIS(\d{4})|VALKEY(\d{3}))`)
@@ -122,8 +123,12 @@ func (r *Reader) setting(name, value string) {
 	} else if name == "ctime" {
 		r.Saved, _ = strconv.ParseInt(value, 10, 64)
 	}
+	r.settings++
 	r.OfCluster = r.OfCluster || name == "slot-info"
 }
+
+// OfServer reports whether a server wrote the file. Since before commonVersion each gives its settings, and an export gives none.
+func (r *Reader) OfServer() bool { return r.settings > 0 || r.OfCluster || r.version < commonVersion }
 
 func (r *Reader) nextKey() (Key, error) {
 	if r.encoding.read != nil {

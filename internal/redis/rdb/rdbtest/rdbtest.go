@@ -106,6 +106,16 @@ func (s *Server) Save() string {
 	return s.File
 }
 
+// Keys counts those of all databases.
+func (s *Server) Keys() (sum int) {
+	for line := range strings.Lines(fmt.Sprint(s.Do("info", "keyspace"))) {
+		var db, keys int
+		_, _ = fmt.Sscanf(line, "db%d:keys=%d", &db, &keys) // the heading has none
+		sum += keys
+	}
+	return sum
+}
+
 // Digest sums up all the data. DEBUG DIGEST leaves out when things expire, so that is added.
 func (s *Server) Digest() string {
 	digest := fmt.Sprint(s.Do("debug", "digest"))
