@@ -28,4 +28,4 @@ Each of those five has one to four false verdicts, and no failed request. So few
 
 Without the fix, `starved-boxes` has too many false verdicts on seeds 6 and 7 of the first eight, and on 7 too high a p99. Their cause was not sought.
 
-**Test.** `TestUnderOverloadALatePingGetsLongerThanTheLongestRoundTrip`. `go run ./cmd/detsim -storm burst -seed 9` shows what is left.
+**Test.** `TestUnderOverloadALatePingGetsLongerThanTheLongestRoundTrip`. `TestOpenBugAnOverloadedCellTakesALiveMachineForDead` shows what is left. On the way to 0.9, six of the first 24 seeds had it, and no other failure.

@@ -21,3 +21,26 @@ func TestABusyCellReturnsToCalm(t *testing.T) {
 		}
 	}
 }
+
+// About one seed in four shows it. Every other check of the storm must hold on them all.
+func TestOpenBugAnOverloadedCellTakesALiveMachineForDead(t *testing.T) {
+	onlyWithAllSeeds(t)
+	burst, err := StormsNamed([]string{"burst"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := uint64(3); seed <= 8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			failures := RunStorm(burst[0], SmallCell, seed, Options{}).Failures
+			for _, f := range failures {
+				if f.Check != falseDeaths {
+					t.Fatalf("%s: %s\nreplay: go run ./cmd/detsim -storm burst -seed %d", f.Check, f.Detail, seed)
+				}
+			}
+			if len(failures) > 0 {
+				t.Skipf("expected to fail: %s: %s (journal/bugs/false-verdicts-in-a-burst.md)", falseDeaths, failures[0].Detail)
+			}
+		})
+	}
+}
