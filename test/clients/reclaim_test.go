@@ -137,9 +137,14 @@ type sim struct {
 	binary, dir, addr, clusterAddr string
 }
 
+func build(t *testing.T) (binary string) {
+	binary = filepath.Join(t.TempDir(), "spotkv")
+	output(t, "go", "-C", "../..", "build", "-o", binary, "./cmd/spotkv")
+	return binary
+}
+
 func start(t *testing.T, command ...string) *sim {
-	s := &sim{t: t, binary: filepath.Join(t.TempDir(), "spotkv"), dir: t.TempDir()}
-	output(t, "go", "-C", "../..", "build", "-o", s.binary, "./cmd/spotkv")
+	s := &sim{t: t, binary: build(t), dir: t.TempDir()}
 	up := exec.CommandContext(t.Context(), s.binary, append(command, "--dir", s.dir, "--port", "0", "--cluster-port", "0")...)
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	up.Stderr = os.Stderr

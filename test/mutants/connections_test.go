@@ -14,7 +14,7 @@ var connectionMutants = []struct {
 	{"a first write that always goes unseen", "landed after a later one", edit{"redis/conn/probe.go", "case b.firstMayGo:", "case true:"}},
 	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
-	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !mayPass(err)", "|| true"}},
+	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !l.ops[0].mayRepeat(err)", "|| true"}},
 	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.patient = !o.write", "o.patient = true"}},
 	{"a seat that is never left", "left after the end", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
 }
@@ -25,6 +25,19 @@ func TestConnectionMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			catcher{"redis/conn", "^TestSimulation$/plain", m.prints}.catch(t, m.edit)
+		})
+	}
+}
+
+func TestWorkerMutants(t *testing.T) {
+	t.Parallel()
+	for name, e := range map[string]edit{
+		"a write that is repeated without its token":   {"redis/conn/workers.go", "s.tokens.Add(1)), []byte(\"px\"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)", "s.tokens.Add(1)), []byte(\"px\"), strconv.AppendInt(nil, 1, 10)"},
+		"a read that is repeated behind a later write": {"redis/conn/workers.go", "(before.write && before.insured == o.insured)", "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			catcher{"redis/conn", "^TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder$", "it got"}.catch(t, e)
 		})
 	}
 }

@@ -208,6 +208,9 @@ func (c *client) Traffic() conn.Traffic {
 	return t
 }
 
+// Sound implements conn.Host.
+func (c *client) Sound() (stop func()) { return sound(c.socket) }
+
 // Unread implements conn.Host.
 func (c *client) Unread() int { return unreadBytes(c.socket) }
 

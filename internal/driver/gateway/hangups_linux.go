@@ -156,6 +156,7 @@ func trafficOf(socket net.Conn) (t conn.Traffic) {
 			t = conn.Traffic{
 				Known: true, Closed: info.State != unix.BPF_TCP_ESTABLISHED, Unread: unread, Unacknowledged: unacknowledged, Received: info.Bytes_received,
 				RoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, Quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
+				Unheard: time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond,
 			}
 		}
 	})

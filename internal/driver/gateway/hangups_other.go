@@ -25,4 +25,6 @@ func unreadBytes(net.Conn) int { return 0 }
 
 func segmentOf(net.Conn) int { return 0 }
 
+func sound(net.Conn) (undo func()) { return func() {} }
+
 func trafficOf(net.Conn) conn.Traffic { return conn.Traffic{} }

@@ -12,7 +12,9 @@ import (
 // WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
 // In a transaction that adds a reply, for WithoutTokensReply.
 func WithToken(args, once Args) (_ Args, addsReply bool) {
-	if !Is(args[0], "_exec") {
+	if EncodedLen(args)+2*EncodedLen(once) > MaxRequestBytes {
+		return nil, false
+	} else if !Is(args[0], "_exec") {
 		if once = slices.Concat(once, args); len(once) > MaxArgs || checkOnce(once) != nil {
 			return nil, false
 		}
@@ -42,4 +44,23 @@ func WithoutTokensReply(reply []byte) []byte {
 		return reply
 	}
 	return append(resp.AppendArray(nil, items-1), bytes.TrimSuffix(rest, []byte(resp.OK))...)
+}
+
+// MayFitWithoutToken reports whether a reply is the refusal of a whole request, for a limit that its token may have taken it past.
+func MayFitWithoutToken(reply []byte) bool {
+	return len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure && slices.ContainsFunc([]error{errRecordedSize, ErrComputedSize, errWork, errLocks, errMemory}, func(limit error) bool {
+		return bytes.Equal(reply, resp.AppendError(nil, limit)) || bytes.Equal(reply, resp.AppendError(nil, Discarded(limit)))
+	})
+}
+
+// WithoutToken undoes WithToken in the body of a request.
+func WithoutToken(body []byte) []byte {
+	db, args := firstInDB(body)
+	if Is(args[0], "_exec") {
+		args = args[:len(args)-1]
+	} else {
+		o, _ := ParseOnce(args)
+		args = o.Command
+	}
+	return Append(bytes.Clone(body[:HeaderLen]), db.In(args)...)
 }

@@ -92,8 +92,6 @@ func (bs *bans) covers(tag uint64) bool {
 func (bs *bans) refusal(at, first uint64, others []uint64) error {
 	switch bs.expire(at); {
 	case len(bs.counts) == 0:
-	case bs.counts[staleKey] > 0:
-		return errStale
 	case bs.covers(first) || slices.ContainsFunc(others, bs.covers):
 		return errBehind
 	}
@@ -117,9 +115,11 @@ func (p *pipeline) refuse(o *op, err error) {
 // add bans the tags of a write that has failed.
 func (bs *bans) add(o *op, err error) {
 	keys := append([]uint64{o.hash}, o.others...)
-	if coded, _ := err.(resp.Error); coded == errBehind || coded == errStale { //nolint:errorlint // never wrapped
+	if coded, _ := err.(resp.Error); coded == errBehind { //nolint:errorlint // never wrapped
 		// These lengthen no ban, or a client that always has a write under way would never be served again.
 		keys = slices.DeleteFunc(keys, bs.covers)
+	} else if coded == errStale && bs.counts[staleKey] > 0 {
+		keys = nil
 	}
 	if len(bs.counts)+len(keys) > maxBannedTags && o.hash != anyTag {
 		for i, tag := range keys {
@@ -159,7 +159,7 @@ func (p *pipeline) spreadBans() {
 
 // addStale refuses the writes that have waited in the socket for longer than their hold.
 func (bs *bans) addStale() {
-	bs.due = append(bs.due, bs.open([]uint64{anyTag, staleKey}))
+	bs.due = append(bs.due, bs.open([]uint64{staleKey}))
 }
 
 // awaitsRest reports whether the output, which has the reply to a failed write, should wait on for the end of its pipeline. A blind

@@ -9,7 +9,8 @@
 //
 // Input (input.go) is cut into commands, which a session (handle.go) answers itself or turns into ops. A
 // pipeline (pipeline.go) sends those in order (order.go, lane.go) and in time (deadline.go), and lines up their
-// replies. No write follows one that failed (bans.go), or its client's close (blind.go). A lone read waits (patience.go).
+// replies. No write follows one that failed (bans.go), or its client's close (blind.go). A lone read waits (patience.go),
+// and so do the commands of workers (workers.go).
 package conn
 
 import (
@@ -30,6 +31,8 @@ type Host interface {
 	// Traffic and Unread ask the kernel. Unread is the cheaper, and is the field of that name.
 	Traffic() Traffic
 	Unread() int
+	// Sound has the kernel ask the client's for a sign of life every second, which Traffic.Unheard shows.
+	Sound() (stop func())
 	// Addresses returns the client's and the gateway's. Any goroutine may call it.
 	Addresses() (remote, local string)
 	// Post runs an event in a turn of this connection, which may be at once. It is for any goroutine that holds no lock.
@@ -48,8 +51,8 @@ type Traffic struct {
 	Known, Closed          bool
 	Unread, Unacknowledged int // bytes
 	Received               uint64
-	// RoundTrip is the least seen, and Quiet the time since input last came.
-	RoundTrip, Quiet time.Duration
+	// RoundTrip is the least seen, and Quiet the time since input last came. Unheard is since anything did.
+	RoundTrip, Quiet, Unheard time.Duration
 	// WriteBegan is when the write that is under way did, or zero.
 	WriteBegan time.Duration
 }

@@ -178,6 +178,7 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		}
 		if err = checkLabel(string(args[2]), args[3]); err == nil {
 			c.relabel(set)
+			c.libraries = librariesOn(c.pipe.labels.Load().library)
 		}
 		return okReply, err
 	case "info":

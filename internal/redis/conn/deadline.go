@@ -78,6 +78,7 @@ func (p *pipeline) deadline(o *op, write bool) time.Duration {
 	switch {
 	case p.waits(o):
 		at = min(at, p.now+max(p.timeToWait(), leastRest))
+	case o.persists:
 	case p.haste.concerns(o):
 		at = max(own, p.now+p.haste.grace)
 	case o.fenced, p.haste.behindStall(o) && p.now < own+firstGrace:

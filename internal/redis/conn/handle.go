@@ -39,6 +39,7 @@ func (c *session) handle(args command.Args) {
 		return
 	}
 	if c.begin(spec); err == nil {
+		c.recognize(spec, args)
 		err = cmp.Or(c.permit(spec, args), spec.CheckFormat(c.shared.Backend.Format()))
 	}
 	for _, word := range args {
@@ -84,7 +85,7 @@ func (c *session) begin(spec *command.Spec) {
 }
 
 func (c *session) route(spec *command.Spec, args command.Args) error {
-	if c.recognize(spec, args); spec.Name != "watch" && spec.Name != "ping" {
+	if spec.Name != "watch" && spec.Name != "ping" {
 		clear(c.tx.failedWatch[:]) // what it reads would not be guarded by a later WATCH
 	}
 	if c.tx.open && !slices.Contains(notQueued, spec.Name) {

@@ -129,6 +129,7 @@ func (p *pipeline) takeCalls(calls []router.Call, onlyFirst bool) []router.Call 
 				passed++
 			}
 		case queue && !front, !next && (first.large || batched > 0): // advance schedules it again
+		case first.persists && p.retries.detains(l):
 		case batched > 0:
 			p.startBatch(batched)
 		case first.job != nil:
@@ -165,7 +166,7 @@ func (l *lane) takeRun(most int, whole bool) []byte {
 	size := len(first.body)
 	l.sent, l.write = 1, first.write
 	for _, o := range l.ops[1:min(len(l.ops), most)] {
-		if first.large || !o.sharesTag(first) || o.proto != first.proto || size+len(o.body) > runBytes {
+		if first.large || !o.sharesTag(first) || o.proto != first.proto || !o.follows(l.ops[l.sent-1]) || size+len(o.body) > runBytes {
 			break
 		}
 		l.sent, l.write, size = l.sent+1, l.write || o.write, size+len(o.body)
@@ -267,7 +268,9 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 		first.large = true
 		return
 	} else if l.sent == 1 {
-		p.answer(first, replies)
+		if !p.retries.dropsToken(first, replies) {
+			p.answer(first, replies)
+		}
 		return
 	}
 	var last []byte

@@ -36,7 +36,7 @@ func (p *pipeline) spread() {
 // batchLen returns how many of the queue's commands go to the coordinator, or zero if the first goes as a plain call.
 // There is no batch while memory is short, since its replies are of unknown size.
 func (p *pipeline) batchLen() int {
-	ops := p.queue.ops
+	ops := companions(p.queue.ops)
 	first := ops[0]
 	if first.job != nil {
 		return 0
@@ -76,7 +76,7 @@ func (p *pipeline) startBatch(n int) {
 
 func (p *pipeline) requestOf(o *op) txn.Request {
 	u := command.Unpack(o.body)
-	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Fenced: o.behindFence, Waited: p.waited(o)}
+	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Persists: o.persists, Fenced: o.behindFence, Waited: p.waited(o)}
 }
 
 // finishBatch takes in the results of the first commands of a batch.
@@ -86,7 +86,10 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	if p.lacksRoom(l.ops[0], results[0].Reply) {
 		results[0] = txn.Result{Err: errReadDropped}
 	}
-	if p.batched, p.giveUpAt = false, 0; results[0].Err != nil && p.withholds(l, results[0].Err) {
+	if p.batched, p.giveUpAt = false, 0; l.ops[0].persists {
+		p.retries.takeBatch(results)
+		return
+	} else if results[0].Err != nil && p.withholds(l, results[0].Err) {
 		return
 	}
 	if slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil }) {

@@ -12,7 +12,7 @@ import (
 // Several libraries take a failed read for a missing key. So the failure of a read that is alone on its connection is
 // withheld, and the read is tried again in its turn. It gets that failure once it would hold up another command, once
 // its client has closed, or at the end of a hold that the operator has set. journal/lone-reads-wait.md has the options.
-// A worker's write waits in the same way: see workers.go.
+// A worker's command waits in the same way, in any company: see workers.go.
 
 // A try follows a failure after an eighth of the time that its read has waited, within these.
 const leastRest, mostRest = 20 * time.Millisecond, time.Second
@@ -44,7 +44,7 @@ func mayPass(err error) bool {
 // timeToWait returns how long the connection's first command may still wait.
 func (p *pipeline) timeToWait() time.Duration {
 	o := p.ops.Front()
-	if !o.patient || p.hungUp || p.ops.Len() > 1 || p.company > 1 || p.followed {
+	if !o.patient || p.hungUp || (!o.persists && (p.ops.Len() > 1 || p.company > 1 || p.followed)) {
 		return 0
 	} else if o.doubt != nil {
 		return max(o.doubt.sentAt+doubtfulFor-p.now, 0)
@@ -57,15 +57,18 @@ func (p *pipeline) waits(o *op) bool { return p.vigil != nil && o == p.ops.Front
 
 // withholds takes in that a lane's call, batch or job has failed, and reports whether that concerns only a read's vigil.
 func (p *pipeline) withholds(l *lane, err error) bool {
-	if l.ops[0].noteDoubt(err, l.sentAt); p.waits(l.ops[0]) && p.vigil.cut {
+	for _, o := range l.ops[:l.sent] {
+		p.retries.noteTry(o, err)
+	}
+	if p.waits(l.ops[0]) && p.vigil.cut {
 		p.yield()
 		return true
 	}
 	// Large reads wait only in an eighth of the memory, so that they keep no other shard's large commands out.
-	if p.timeToWait() <= leastRest || !mayPass(err) || (p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/8) {
+	if l.ops[0] != p.ops.Front() || p.timeToWait() <= leastRest || !l.ops[0].mayRepeat(err) || (p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/8) {
 		return false
 	}
-	p.vigil = &vigil{failure: err, failedAt: p.now, lane: l, resting: true}
+	l.sent, p.vigil = 1, &vigil{failure: err, failedAt: p.now, lane: l, resting: true}
 	// A call that was never sent needs no line, since another reaches no node until there is room.
 	if cause, ok := errors.AsType[*router.Error](err); ok && cause.Blame == router.OnShard {
 		p.vigil.seat = p.shared.room.enter(cause.Shard, p.host.Wake)
@@ -79,6 +82,7 @@ func (p *pipeline) endVigil() {
 		p.shared.room.leave(v.seat, false)
 		p.shared.Backend.GiveUp(&v.ping)
 	}
+	p.retries.rest()
 	p.vigil = nil
 }
 
@@ -125,7 +129,7 @@ func (p *pipeline) keepVigil() {
 		l.sent = 1
 		p.inFlight++
 		p.yield()
-	case l.sent > 1: // it shares a call, and its fate
+	case l.sent > 1 && !l.ops[0].persists: // it shares a call, and its fate
 		p.endVigil()
 	case over && !v.cut:
 		v.cut = true
@@ -136,6 +140,8 @@ func (p *pipeline) keepVigil() {
 	case !v.resting || p.now < orNever(v.tryAt):
 	case v.seat != nil:
 		p.pingShard()
+	case l.ops[0].persists && !p.retries.hearsClient():
+		v.tryAt = p.now + heardWithin/5
 	default:
 		v.resting, l.sent = false, 0
 		p.schedule(l)

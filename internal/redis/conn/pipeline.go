@@ -50,11 +50,13 @@ type op struct {
 	fenced bool
 	// behindFence is its txn.Request.Fenced, for the tags that it does not name.
 	behindFence func(tag uint64) bool
-	// patient means that it may wait, if it is alone. It is a read, or a worker's write with a token.
-	patient bool
-	// hidesToken means that its reply ends with one for that token.
-	hidesToken bool
-	doubt      *doubt
+	// patient means that it may wait, if it is alone. One that persists is a worker's, and may in any company.
+	patient, persists bool
+	// insured means that it has a token of the gateway's, and hidesToken that its reply ends with one for that.
+	insured, hidesToken bool
+	// stale, on one that persists, means that it has waited in the socket for longer than its hold.
+	stale bool
+	doubt *doubt
 	// job, if not nil, is in place of a body.
 	job *job
 	// command is the Number of its command.Spec.
@@ -134,6 +136,7 @@ type pipeline struct {
 	company  int
 	followed bool
 	vigil    *vigil
+	retries  retrier
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
 
@@ -148,7 +151,7 @@ type pipeline struct {
 
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
 	p.shared, p.host, p.id, p.in, p.lanes = s, host, id, in, map[uint64]*lane{}
-	p.bans.owners = &s.firstMap
+	p.bans.owners, p.retries.pipeline = &s.firstMap, p
 	p.initLane(&p.queue)
 	p.ops.SetBaseCap(spareOps)
 }
@@ -246,6 +249,11 @@ func (p *pipeline) add(o op) {
 	p.deepest = max(p.deepest, p.ops.Len())
 	if o.write && o.refusal == nil {
 		o.refusal = p.bans.refusal(p.at, o.hash, o.others)
+		if stale := p.bans.counts[staleKey] > 0; stale && !o.persists {
+			o.refusal = errStale
+		} else {
+			queued.stale = stale
+		}
 	}
 	switch {
 	case o.reply != nil:
@@ -261,6 +269,9 @@ func (p *pipeline) add(o op) {
 }
 
 func (p *pipeline) answer(o *op, reply []byte) {
+	if p.waits(o) {
+		p.endVigil()
+	}
 	if o.hidesToken {
 		reply = command.WithoutTokensReply(reply)
 	}

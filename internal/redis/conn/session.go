@@ -32,8 +32,9 @@ type session struct {
 	known               atomic.Bool
 	quitting            bool
 	optedOut, impatient bool // by its name
-	// worker means that it is a job library's: see workers.go.
-	worker bool
+	// libraries are those that it may belong to. Worker means that the command in hand does, and wholly that all do.
+	libraries      []library
+	worker, wholly bool
 	// movable means that the client wants to be told of a successor.
 	movable bool
 	tx      transaction
@@ -60,6 +61,7 @@ type session struct {
 
 func (c *session) init(s *Shared, p *pipeline, r *resp.Reader) {
 	c.shared, c.pipe, c.reader, c.proto, c.greeted = s, p, r, resp.RESP2, p.now
+	c.libraries = unnamedLibraries
 	p.labels.Store(&labels{opened: p.now})
 	c.logOut()
 }
@@ -111,6 +113,9 @@ func (c *session) resume() bool {
 func (c *session) enqueue(o op, then func()) {
 	c.count()
 	o.came, o.queued, o.patient = c.came, c.began, o.patient && !c.impatient
+	if o.patient && c.persists() {
+		o.persists, o.ordered = true, true
+	}
 	o.behindFence = c.shared.fences.standing(c.pipe.fence)
 	if lifted := c.pipe.fencesOn(o.hash, o.others, o.write); lifted != nil {
 		c.enqueueAfter(lifted, o, then)

@@ -31,6 +31,8 @@ type caller struct {
 	line *sharedLine
 	// varied lets it choose unordered connections, and send scripts that also push on a list which they have not declared.
 	varied bool
+	// cramped means that others hold so much memory that a pipeline cannot wait.
+	cramped bool
 	// rounds is how many more batches it sends.
 	rounds int
 	// batch is what is under way, since sent.
@@ -218,6 +220,8 @@ func (c *caller) judge(r *request, reply resp.Value) {
 		t.Fatalf("a reply is out of its place: %s got %s", r.text, r.reply)
 	case alone && !r.write && !c.line.impatient && r.failed():
 		t.Fatalf("a lone read has failed: %s got %s after %v", r.text, r.reply, took)
+	case r.keys != nil && r.failed() && !c.line.impatient && !c.cramped && strings.HasPrefix(c.keys[0], "rq:"):
+		t.Fatalf("a worker's command has failed: %.10s got %s after %v", r.text, r.reply, took)
 	case alone && r.write && !c.line.impatient && strings.HasPrefix(c.keys[0], "rq:"):
 		// A large one may find no memory to wait in, and an earlier pipeline may have left a ban.
 		if r.failed() && len(r.text) < leastBytes && r.reply != fmt.Sprintf("%.60s", "-"+errBehind) {
@@ -301,7 +305,7 @@ func simulate(t *testing.T, seed uint64, kind crowd) (digest uint64) {
 			if i%kind.perLine == 0 {
 				line = &sharedLine{}
 			}
-			callers[i] = &caller{w: w, line: line, varied: kind.varied, rounds: 20, keys: []string{fmt.Sprint(kind.prefix, "a", i), fmt.Sprint(kind.prefix, "b", i), fmt.Sprint(kind.prefix, "c", i)}}
+			callers[i] = &caller{w: w, line: line, varied: kind.varied, cramped: ballast > 0, rounds: 20, keys: []string{fmt.Sprint(kind.prefix, "a", i), fmt.Sprint(kind.prefix, "b", i), fmt.Sprint(kind.prefix, "c", i)}}
 			if line.callers = append(line.callers, callers[i]); line.socket == nil {
 				callers[i].dial()
 			} else {

@@ -26,6 +26,8 @@ type socket struct {
 	// closed is the client's doing, and seenClosed what the gateway's kernel knows of it.
 	closed, seenClosed bool
 	unacknowledged     int
+	// cutOffAt is from when the client's machine does not answer, or zero.
+	cutOffAt time.Duration
 	// gap and cut are for the next Arrival.
 	gap, cut bool
 
@@ -51,9 +53,10 @@ func (w *world) dial() *socket {
 func (s *socket) Traffic() Traffic {
 	return Traffic{
 		Known: true, Closed: s.seenClosed, Unread: len(s.unread), Unacknowledged: s.unacknowledged,
-		Received: s.received, RoundTrip: s.roundTrip, Quiet: s.w.Mono() - s.lastInput,
+		Received: s.received, RoundTrip: s.roundTrip, Quiet: s.w.Mono() - s.lastInput, Unheard: max(s.w.Mono()-orNever(s.cutOffAt), 0),
 	}
 }
+func (s *socket) Sound() func()               { return func() {} }
 func (s *socket) Unread() int                 { return len(s.unread) }
 func (s *socket) Addresses() (string, string) { return "client", "gateway" }
 func (s *socket) Wake()                       { s.w.after(s.w.upTo(ms/10), func() { s.turn(s.conn.Handle) }) }

@@ -1,68 +1,84 @@
 package conn
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
-// Celery and RQ wait for a reply for minutes or more, but exit at any error, and lose the job in hand. So their writes wait as lone reads do.
-// Each gets a token of the gateway's own, so that it applies once even if a try has ended as UNKNOWN.
-// Other clients' writes must not wait: many time out, and then send them again.
+// A worker's commands (libraries.go) persist: to them an outage is a pause. One that fails stays in the queue, with all behind it,
+// and waits as a lone read does. Each write gets a token of the gateway's own, so that it applies once even if a try has ended as UNKNOWN.
 
 const (
 	// A write that may have applied is tried for doubtfulFor after it was sent, which is well within its token's life.
 	workerTokenLife, doubtfulFor = 2 * time.Minute, time.Minute
-	// workerWriteBytes bounds a write that gets a token, which must not take it past a limit.
-	workerWriteBytes = 1 << 20
+	// A try begins only if the client's machine was heard within heardWithin, so none lands long after its connection was lost unseen.
+	heardWithin = 500 * time.Millisecond
 )
 
-// workerNames start the keys and channels by which those libraries are known. Their connections say only that they are redis-py's.
-var workerNames = []string{"rq:", "_kombu.", "unacked_index", "unacked_mutex", "celery-task"}
-
-// workerMarks are within others: Celery's queues of lower priority, and its events.
-var workerMarks = []string{"\x06\x16", ".celeryev/"}
-
-func isWorkersName(name []byte) bool {
-	return slices.ContainsFunc(workerNames, func(start string) bool { return bytes.HasPrefix(name, []byte(start)) }) ||
-		slices.ContainsFunc(workerMarks, func(mark string) bool { return bytes.Contains(name, []byte(mark)) })
+// persists reports whether the command in hand does.
+func (c *session) persists() bool {
+	return c.worker && !c.impatient && c.shared.longestWait == Never && c.shared.Backend.Format() >= cluster.Format6
 }
 
-// recognize notes if a command shows that the connection is such a library's.
-func (c *session) recognize(spec *command.Spec, args command.Args) {
-	if c.worker || !strings.HasPrefix(c.pipe.labels.Load().library, "redis-py") {
-		return
-	}
-	names, step := spec.KeysIn(args)
-	if spec.Keys.Channel {
-		names = args[1:2]
-	}
-	for i := 0; i < len(names) && !c.worker; i += step {
-		c.worker = isWorkersName(names[i])
-	}
-}
-
-// insure returns the words of an op, with a token if it is a worker's write that can have one.
+// insure returns the words of an op, with a token if it is a write that persists and can have one.
 func (c *session) insure(o *op, args command.Args) command.Args {
-	s := c.shared
-	if !c.worker || !o.write || c.impatient || s.longestWait != Never || s.Backend.Format() < cluster.Format6 || command.EncodedLen(args) > workerWriteBytes {
+	if !o.write || !c.persists() {
 		return args
 	}
+	s := c.shared
 	once := command.Args{[]byte("once"), fmt.Appendf(nil, "%x:%x", s.Session, s.tokens.Add(1)), []byte("px"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)}
 	insured, addsReply := command.WithToken(args, once)
-	if insured == nil {
+	if o.patient = true; insured == nil {
 		return args
 	}
-	o.patient, o.hidesToken = true, addsReply
+	o.insured, o.hidesToken = true, addsReply
 	return insured
+}
+
+// retrier decides what follows a try at a pipeline's commands that persist.
+type retrier struct {
+	*pipeline
+	// stopSounding is from Host.Sound, or nil.
+	stopSounding func()
+}
+
+// dropsToken takes an op's token away if its reply may be due to that alone, and reports whether it is to be sent again.
+func (p *retrier) dropsToken(o *op, reply []byte) bool {
+	return o.insured && command.MayFitWithoutToken(reply) && p.uninsure(o)
+}
+
+// uninsure takes an op's token away, and reports whether it had one that it does not need.
+func (p *retrier) uninsure(o *op) bool {
+	if !o.insured || o.doubt != nil {
+		return false
+	}
+	bare := command.WithoutToken(o.body)
+	p.charge(len(bare) - len(o.body))
+	o.body, o.insured, o.hidesToken = bare, false, false
+	return true
+}
+
+// follows reports whether an op may share a call or a batch with the one before it. If those persist, it may be made again after
+// it has applied, and a read must not then see a write that came behind it.
+func (o *op) follows(before *op) bool {
+	return o.persists == before.persists && (!o.persists || !o.write || (before.write && before.insured == o.insured))
+}
+
+// companions returns the first of some ops that may go together.
+func companions(ops []*op) []*op {
+	n := 1
+	for n < len(ops) && ops[n].follows(ops[n-1]) {
+		n++
+	}
+	return ops[:n]
 }
 
 // doubt is the first UNKNOWN of a write that is tried again, and when that try was sent. No later refusal takes it back.
@@ -71,8 +87,70 @@ type doubt struct {
 	sentAt  time.Duration
 }
 
-func (o *op) noteDoubt(err error, sentAt time.Duration) {
-	if o.write && o.patient && o.doubt == nil && errors.Is(err, router.ErrUnknown) {
-		o.doubt = &doubt{err, sentAt}
+// noteTry takes in how a try at an op has failed.
+func (p *retrier) noteTry(o *op, err error) {
+	switch cause, routed := errors.AsType[*router.Error](err); {
+	case o.insured && o.doubt == nil && errors.Is(err, router.ErrUnknown):
+		o.doubt = &doubt{err, o.lane.sentAt}
+	case routed && cause.Full: // which would take a pop, but not its token
+		p.uninsure(o)
+	}
+}
+
+// mayRepeat reports whether another try after a failure could end differently, and would do no harm.
+func (o *op) mayRepeat(err error) bool {
+	return mayPass(err) && (!o.write || o.insured || errors.Is(err, router.ErrNotApplied))
+}
+
+// takeBatch is the end of finishBatch for commands that persist. A write can follow a failure only if both have applied.
+func (p *retrier) takeBatch(results []txn.Result) {
+	l, stays := &p.queue, false
+	first := l.ops[0]
+	for i, r := range results {
+		switch o := l.ops[i]; {
+		case r.Err != nil && o.mayRepeat(r.Err):
+			p.noteTry(o, r.Err)
+			stays = true
+		case stays && !o.write, i == len(results)-1 && p.dropsToken(o, r.Reply):
+		default:
+			p.takeResult(o, r)
+		}
+	}
+	if !first.answered() && results[0].Err != nil {
+		if l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 1; p.withholds(l, results[0].Err) {
+			return
+		}
+		p.takeResult(first, results[0])
+	}
+	p.endCall(l)
+}
+
+// detains begins a vigil in place of a try, if the queue's first command persists and the gateway has stood still.
+// Its client may have been lost meanwhile, or its token forgotten.
+func (p *retrier) detains(l *lane) bool {
+	if o := l.ops[0]; !o.stale && (o.doubt == nil || p.timeToWait() > 0) {
+		return false
+	}
+	for _, o := range l.ops {
+		o.stale = false
+	}
+	l.sent, l.sentAt, p.vigil = 1, p.now, &vigil{failure: errStale, failedAt: p.now, lane: l, resting: true, tryAt: p.now}
+	return true
+}
+
+// hearsClient reports whether a command that persists may be tried again now. If not, the client's machine is asked.
+func (p *retrier) hearsClient() bool {
+	heard := p.host.Traffic().Unheard <= heardWithin
+	if !heard && p.stopSounding == nil {
+		p.stopSounding = p.host.Sound()
+	}
+	return heard
+}
+
+// rest is for the end of a command's wait.
+func (p *retrier) rest() {
+	if p.stopSounding != nil {
+		p.stopSounding()
+		p.stopSounding = nil
 	}
 }

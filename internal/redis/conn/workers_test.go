@@ -17,7 +17,9 @@ func (w *world) stall(d time.Duration) {
 
 func (w *world) dialAs(library string) *socket {
 	s := w.dial()
-	s.ask("client setinfo lib-name " + library)
+	if library != "" {
+		s.ask("client setinfo lib-name " + library)
+	}
 	return s
 }
 
@@ -45,11 +47,108 @@ func TestAWorkersWritesOutlastAStallAndApplyOnce(t *testing.T) {
 	}
 }
 
+func TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder(t *testing.T) {
+	large := strings.Repeat("v", 2<<20)
+	for name, c := range map[string]struct {
+		driver, want string
+		pipeline     []string
+	}{
+		"RQ":          {"redis-py", "[1 $1 2 1 1 $2 3]", []string{"incr rq:a", "get rq:a", "incr rq:a", "incr b", "incr c", "get rq:a", "incr rq:a"}},
+		"a large job": {"redis-py", "[1]", []string{"rpush rq:a " + large}},
+		"Celery":      {"redis-py", "[1 1]", []string{"zadd shop:unacked_index 1 tag", "lpush shop:celery task"}},
+		"Sidekiq":     {"", "[1 1 1]", []string{"eval return(redis.call('incr',KEYS[1])) 1 schedule", "sadd queues default", "lpush queue:default job"}},
+		"socket.io":   {"node-redis", "[0 0 0]", []string{"publish socket.io#/# a", "publish socket.io-request#/# b", "publish socket.io#/#room# c"}},
+	} {
+		for seed := range uint64(8) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, seed, Options{})
+				s := w.dialAs(c.driver)
+				s.replies, w.losesSteps = nil, true
+				w.stall(10 * time.Second)
+				s.send(c.pipeline...)
+				w.runUntil(time.Minute, func() bool { return len(s.replies) == len(c.pipeline) })
+				if got := strings.ReplaceAll(fmt.Sprint(s.replies), `"`, ""); got != c.want {
+					t.Errorf("%s, seed %d: it got %s", name, seed, got)
+				}
+				w.finish()
+			})
+		}
+	}
+}
+
+func TestAWorkersTokenTakesNoWritePastALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dialAs("redis-py")
+		for _, pop := range [][]string{{"lpop rq:a 2"}, {"multi", "lpop rq:a 2", "exec"}, {"multi", "lpop rq:a 2", "incr a", "incr b", "incr c", "exec"}} {
+			for range 2 {
+				s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
+			}
+			if got := s.ask(pop...); got[0] != '*' || s.ask("llen rq:a") != "0" {
+				t.Errorf("%q got %.200s", pop, got)
+			}
+		}
+		w.finish()
+	})
+}
+
+func TestAWorkerPopsFromAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		s.ask("lpush queue:default job")
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if strings.Contains(string(call.Body), "once") {
+				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Full: true}}
+			}
+			return apply()
+		}
+		if got := s.ask("brpop queue:default 2"); got != "*[$queue:default $job]" {
+			t.Errorf("it got %s", got)
+		}
+		w.finish()
+	})
+}
+
+// Its close cannot reach the gateway, and it may have gone on through another.
+func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s, other := w.dialAs("redis-py"), w.dial()
+		s.cutOffAt, w.refusals = w.Mono()+time.Second, 1
+		s.send("incr rq:n")
+		w.run(2 * time.Second)
+		w.refusals = 0
+		if w.run(20 * time.Second); other.ask("exists rq:n") != "0" {
+			t.Error("it has landed")
+		}
+		s.cutOffAt = 0
+		if w.run(time.Second); other.ask("get rq:n") != "$1" {
+			t.Error("it did not go on once the client was heard")
+		}
+		w.finish()
+	})
+}
+
+func TestAWorkersWriteOutlastsAPauseOfItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dialAs("redis-py")
+		s.pauseReader(true)
+		w.after(10*time.Second, func() { s.pauseReader(false) })
+		if got := s.ask("incr rq:n", "incr rq:n"); got != "2" {
+			t.Errorf("it got %s", got)
+		}
+		w.finish()
+	})
+}
+
 func TestOtherClientsWritesKeepTheirHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		for _, c := range [][3]string{{"redis-py", "web", "cart"}, {"go-redis", "worker", "rq:n"}, {"redis-py", "impatient", "rq:n"}} {
+		for _, c := range [][3]string{{"redis-py", "web", "cart"}, {"go-redis", "worker", "rq:n"}, {"redis-py", "impatient", "rq:n"}, {"node-redis", "web", "cart"}} {
 			s := w.dialAs(c[0])
+			s.ask("publish socket.io#/# event")
 			s.ask("client setname " + c[1])
 			if w.stall(10 * time.Second); s.ask("incr " + c[2])[0] != '-' {
 				t.Errorf("%q has waited", c)

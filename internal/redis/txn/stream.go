@@ -275,7 +275,7 @@ func (j *job) refusedBy(all failures) {
 			}
 		}
 		// The caller decides what may follow a failed write in its other shards.
-		if i := slices.IndexFunc(j.run.items, func(it *item) bool { return it.ended && it.write && it.spans() }); i >= 0 {
+		if i := slices.IndexFunc(j.run.items, func(it *item) bool { return it.ended && (it.Persists || it.write && it.spans()) }); i >= 0 {
 			j.run.items = j.run.items[:i+1]
 		}
 	}

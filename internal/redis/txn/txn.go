@@ -79,6 +79,8 @@ type Request struct {
 	Watches []byte
 	// Strayed means that its script is known to use tags that it has not declared: see command.Strayed.
 	Strayed bool
+	// Persists means that its caller makes it again if it fails, so no later request may take effect without it.
+	Persists bool
 	// Fenced, unless it is nil, reports whether a write to a tag that must come before this request may still land.
 	// Its caller has waited for those on the tags that it names. Its scripts wait for any others that they come to.
 	Fenced func(tag uint64) bool

@@ -1,0 +1,97 @@
+package conn
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// Some libraries take no error for a reason to try again: they exit, or drop the job in hand. Their commands persist (workers.go).
+// No other's writes may, since many clients time out and then send them again. Nothing in RESP says which kind a client is,
+// so these are known by what they send. journal/bugs/workers-quit-in-a-stall.md has the options.
+
+// library is such a one.
+type library struct {
+	// drivers start what its connections say in CLIENT SETINFO. An empty one stands for those that say nothing.
+	drivers []string
+	// sent reports whether a command is its own. Names are its keys, or its channel.
+	sent func(spec *command.Spec, args, names command.Args) bool
+	// shares means that an application may use the same connection at the same time, so only those commands persist.
+	shares bool
+}
+
+var libraries = []library{
+	{drivers: []string{"redis-py"}, sent: byCelery},
+	{drivers: []string{"redis-py"}, sent: byRQ},
+	{drivers: []string{"", "redis-rb", "redis-client"}, sent: bySidekiq},
+	{drivers: []string{"node-redis", "ioredis"}, sent: bySocketIO, shares: true},
+}
+
+var (
+	celeryMarks        = command.Words("_kombu.", "unacked_index", "unacked_mutex", "celery-task", ".celeryev/", "\x06\x16")
+	rqKeys             = command.Words("rq:")
+	sidekiqQueues      = command.Words("queue:")
+	sidekiqFailed      = command.Words("retry", "dead")
+	sidekiqDue         = command.Words("retry", "schedule")
+	socketIONamespaces = command.Words("#/")
+)
+
+// byCelery allows for a global_keyprefix. Its queues have any name, but for the marks of lower priorities.
+func byCelery(spec *command.Spec, args, names command.Args) bool {
+	return anyWith(names, bytes.Contains, celeryMarks) ||
+		(spec.Name == "lpush" && bytes.HasPrefix(args[2], []byte(`{"body": `)) && bytes.Contains(args[2], []byte(`"delivery_tag": `)))
+}
+
+func byRQ(_ *command.Spec, _, names command.Args) bool {
+	return anyWith(names, bytes.HasPrefix, rqKeys)
+}
+
+// bySidekiq knows only its server: the fetch of a job, the scheduler's, and the keeping of one that has failed.
+func bySidekiq(spec *command.Spec, args, names command.Args) bool {
+	switch spec.Name {
+	case "brpop":
+		return anyWith(names, bytes.HasPrefix, sidekiqQueues) && string(args[len(args)-1]) == "2"
+	case "zadd":
+		return anyWith(names, bytes.Equal, sidekiqFailed)
+	}
+	return spec.Has(command.Script) && len(names) == 1 && anyWith(names, bytes.Equal, sidekiqDue)
+}
+
+func bySocketIO(spec *command.Spec, _, names command.Args) bool {
+	return spec.Keys.Channel && anyWith(names, bytes.Contains, socketIONamespaces)
+}
+
+func anyWith(names command.Args, has func(name, mark []byte) bool, marks command.Args) bool {
+	return slices.ContainsFunc(names, func(name []byte) bool {
+		return slices.ContainsFunc(marks, func(mark []byte) bool { return has(name, mark) })
+	})
+}
+
+// librariesOn returns those that may use a driver.
+func librariesOn(driver string) []library {
+	return slices.DeleteFunc(slices.Clone(libraries), func(l library) bool {
+		return !slices.ContainsFunc(l.drivers, func(start string) bool { return strings.HasPrefix(driver, start) && (start != "" || driver == "") })
+	})
+}
+
+var unnamedLibraries = librariesOn("")
+
+// recognize notes whether the command in hand is such a library's.
+func (c *session) recognize(spec *command.Spec, args command.Args) {
+	if c.worker = c.wholly; c.wholly || len(c.libraries) == 0 {
+		return
+	}
+	names, step := spec.KeysIn(args)
+	if spec.Keys.Channel {
+		names = args[1:2]
+	} else if step > 1 {
+		names = names[:1]
+	}
+	for _, l := range c.libraries {
+		if l.sent(spec, args, names) {
+			c.worker, c.wholly = true, !l.shares
+		}
+	}
+}
