@@ -19,10 +19,26 @@ type hearing struct {
 	cells    map[cluster.CellID]bool
 	// planners are those that other cells' machines have last named.
 	planners map[cluster.CellID]cluster.Contact
+	// later are the machines of the cell that its disk did not know. They are kept here, since old disks write their own row of the atlas.
+	later []cluster.Contact
+	// noted has those, and the ones that the disk knew.
+	noted map[cluster.NodeID]bool
 }
 
-func newHearing() hearing {
-	return hearing{map[cluster.NodeID]bool{}, map[cluster.CellID]bool{}, map[cluster.CellID]cluster.Contact{}}
+func newHearing(known []*roster.Peer) hearing {
+	h := hearing{machines: map[cluster.NodeID]bool{}, cells: map[cluster.CellID]bool{}, planners: map[cluster.CellID]cluster.Contact{}, noted: map[cluster.NodeID]bool{}}
+	for _, p := range known {
+		h.noted[p.ID] = true
+	}
+	return h
+}
+
+func (h *hearing) meet(machines ...cluster.Contact) {
+	for _, m := range machines {
+		if m.ID != 0 && !h.noted[m.ID] {
+			h.noted[m.ID], h.later = true, append(h.later, m)
+		}
+	}
 }
 
 func (h *hearing) hear(from cluster.NodeID, r *wire.Recollection) {
@@ -58,9 +74,52 @@ func (s *inquiry) unheardCells() (ids []cluster.CellID) {
 	return ids
 }
 
+// meetLaterMachines notes those that the table and the atlas have gained since the start.
+func (s *inquiry) meetLaterMachines() {
+	s.heard.meet(s.cells.strangers()...)
+	for _, p := range s.roster.Peers() {
+		s.heard.meet(p.Contact())
+	}
+}
+
+// laterHeard reports whether most of the later machines have answered, or all but too few to have saved a write by themselves.
+func (s *inquiry) laterHeard() bool {
+	heard, missing := 0, 0
+	for _, m := range s.heard.later {
+		if p := s.roster.Get(m.ID); s.heard.machines[m.ID] {
+			heard++
+		} else if p == nil || !p.Departing() {
+			missing++
+		}
+	}
+	return missing < max(heard, cluster.SavePools)
+}
+
+// askCell asks those of its machines that have not answered, and the seeds, which may be the only way to the later ones.
+func (s *inquiry) askCell(ask *wire.Progress) {
+	for _, p := range s.roster.Peers() {
+		if p != s.roster.Self() && !p.Gone && !s.heard.machines[p.ID] {
+			s.tell(p.ID, ask)
+		}
+	}
+	if ask.Doubtful == nil {
+		return
+	}
+	for _, m := range s.heard.later {
+		if s.roster.Get(m.ID) == nil && !s.heard.machines[m.ID] {
+			s.out.Control(m, ask)
+		}
+	}
+	for _, seed := range s.options.Seeds {
+		if !slices.ContainsFunc(s.roster.Peers(), func(p *roster.Peer) bool { return p.Addr == seed && !p.Gone }) {
+			s.out.Control(cluster.Contact{Addr: seed}, ask)
+		}
+	}
+}
+
 func (s *inquiry) clusterHeard() bool {
 	lead := margin(s.roster, func(p *roster.Peer) bool { return s.heard.machines[p.ID] })
-	return lead > 0 && s.unheardCells() == nil
+	return lead > 0 && s.laterHeard() && s.unheardCells() == nil
 }
 
 // askPlanners asks those of the unheard cells. Any other machine there names its planner.

@@ -74,7 +74,7 @@ type inquiry struct {
 
 // openReplicas starts the replicas, and the inquiry.
 func (s *inquiry) openReplicas(id *identity, contents disk.Contents) error {
-	s.oldDisk, s.sinceOld, s.asking, s.heard, s.fromDisk = id.OldDisk, id.SinceOld, true, newHearing(), true
+	s.oldDisk, s.sinceOld, s.asking, s.heard, s.fromDisk = id.OldDisk, id.SinceOld, true, newHearing(s.roster.Peers()), true
 	s.began, s.nextProgress = s.now.Mono, s.now.Mono+progressInterval
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
@@ -183,11 +183,8 @@ func (s *inquiry) inquire(ask *wire.Progress) {
 			s.keeper.save(nil)
 		}
 		s.nextAsk = s.now.Mono + min(max(waited-inquireFor, inquireFor/5), 2*time.Second)
-		for _, p := range s.roster.Peers() {
-			if p != s.roster.Self() && !p.Gone && !s.heard.machines[p.ID] {
-				s.tell(p.ID, ask)
-			}
-		}
+		s.meetLaterMachines()
+		s.askCell(ask)
 		if ask.Doubtful != nil && waited > 0 { // by now most starts have been admitted
 			s.askPlanners(ask)
 		}
@@ -248,15 +245,18 @@ func (s *inquiry) claimHolds() bool {
 	if s.stop.Batch == 0 && replica.StoppedHere(s.host, s.stop.Mark) {
 		return len(s.granted) >= grantsInPlace(all)
 	}
-	// The witnesses stand for this cell as it was at the stop. They may all be on images as old as this one, so the other cells have their say first.
+	// The witnesses stand for this cell as it was at the stop. They may all be on images as old as this one, so later machines and other cells have their say first.
 	// Those need not if so many are sure of their own disks that one of those would have had any earlier claim.
-	return len(s.granted) >= grantsNeeded(all) && (s.unheardCells() == nil || s.sureGrants >= grantsNeeded(all)-1)
+	return len(s.granted) >= grantsNeeded(all) && ((s.laterHeard() && s.unheardCells() == nil) || s.sureGrants >= grantsNeeded(all)-1)
 }
 
 func (s *inquiry) updateInquiry() {
 	checking := s.asking && (s.now.Mono-s.began < inquireFor || s.awaitsOtherCell())
 	if s.stop != nil && s.stop.Claimant != 0 && len(s.granted) >= grantsNeeded(len(s.stop.Witnesses)) {
 		s.claimInOwnName()
+	}
+	if s.asking {
+		s.meetLaterMachines()
 	}
 	unheard := s.asking && !s.clusterHeard()
 	if s.stop != nil && !checking && s.claimHolds() {
@@ -272,6 +272,9 @@ func (s *inquiry) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 	}
 	if s.heard.hear(from, r); slices.Contains(s.unheardCells(), r.Cell) {
 		s.nextAsk = min(s.nextAsk, s.now.Mono+inquireFor/2) // that cell runs, so its planner will soon know
+	}
+	if r.Cell == s.Self().Cell {
+		s.heard.meet(r.Planner)
 	}
 	for _, name := range r.Removed {
 		s.host.SetAside(name)
