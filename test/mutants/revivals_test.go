@@ -32,6 +32,10 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/router/routes.go", "cluster.RecoveryBetween(route.Epoch, s.epoch) && ", ""}},
 		"a gateway takes an older configuration's attestations": {catcher{"core/router", "TestNoPollIsSettledByAnEarlier", "did not go on"},
 			edit{"core/router/poll.go", "Epoch.Version < s.epoch", "Epoch.Version < s.epoch && false"}},
+		"no revival is listed": {simulated("TestAFormerSelfThatOutgrowsItsShardIsDeleted", "a former self lives on"),
+			edit{"core/replica/former.go", "; opened && ", "; opened && false && "}},
+		"a gateway keeps a former self's routes": {simulated("TestAFormerSelfThatOutgrowsItsShardIsDeleted", "still goes by a former self"),
+			edit{"core/router/former.go", "; !d.anyRevival ||", "; true ||"}},
 		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),
 			edit{"core/planner/neighbours.go", "\t\tn.denounceFormerSelves()\n", ""}},
 	} {

@@ -30,6 +30,8 @@ type CellSummary struct {
 	StandbysSet Millis `json:"standbys_set,omitempty"`
 	// Fenced are all of its machines that a recovery has given up, in order.
 	Fenced []NodeID `json:"fenced,omitempty"`
+	// Verdicts are the latest that its planners have given. They need Format7.
+	Verdicts []Verdict `json:"verdicts,omitempty"`
 	// Growth is for the whole cluster. GrowthSet rises whenever an operator sets it.
 	Growth    Growth `json:"growth,omitzero"`
 	GrowthSet Millis `json:"growth_set,omitempty"`
@@ -82,6 +84,9 @@ func (s CellSummary) Merge(other CellSummary) CellSummary {
 	if fenced := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Fenced, other.Fenced)))); len(fenced) > len(s.Fenced) {
 		s.Fenced, added = fenced, true
 	}
+	if verdicts := mergeVerdicts(s.Verdicts, other.Verdicts); !slices.Equal(verdicts, s.Verdicts) {
+		s.Verdicts, added = verdicts, true
+	}
 	if s.Contacts = s.unfenced(s.Contacts); len(s.Contacts) == 0 {
 		s.Contacts = s.unfenced(other.Contacts)
 	}
@@ -114,7 +119,7 @@ func (s *CellSummary) ShortOfPools() bool { return len(s.Pools) < ReplicationFac
 
 // Brief returns the row with only its first contacts.
 func (s CellSummary) Brief() CellSummary {
-	s.Contacts, s.Nameplates = s.Contacts[:min(len(s.Contacts), BriefContacts)], nil
+	s.Contacts, s.Nameplates, s.Verdicts = s.Contacts[:min(len(s.Contacts), BriefContacts)], nil, nil
 	return s
 }
 

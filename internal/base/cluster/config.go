@@ -67,6 +67,8 @@ type Config struct {
 	Depth Depth `json:"depth,omitempty"`
 	// Absent are the nodes that were dropped in the present wave while silent or ailing. Their disks may be the last with the shard. It needs Format7.
 	Absent []NodeID `json:"absent,omitempty"`
+	// Revivals are the last few, the latest last. They need Format7.
+	Revivals []Revival `json:"revivals,omitempty"`
 }
 
 // IDRange is the replica ids from From up to, and without, To.

@@ -40,6 +40,7 @@ const Format6 Format = 6
 //   - the commands _doubt and _recovery, the atlas's nameplates, restores of some hashes by the nodes, and the refusal of older programs' backups
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
+//   - a configuration's revivals, and the atlas's verdicts on them
 //   - cells that say that they are in need, and shards that move between founded cells
 const Format7 Format = 7
 

@@ -94,6 +94,8 @@ type Stray struct {
 	Votes bool `cbor:",omitempty"`
 	// Homeless is its size, if its machine is doomed and every other has refused to salvage it.
 	Homeless int64 `cbor:",omitempty"`
+	// History is that of its configuration. Earlier releases give none.
+	History *cluster.History `cbor:",omitempty"`
 }
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.

@@ -95,6 +95,38 @@ type Route struct {
 	Term   uint64
 	Leader cluster.NodeID
 	Voters []cluster.NodeID
+	// Revivals and Recovery are those of the configuration.
+	Recovery cluster.ReplicaID
+	Revivals []cluster.Revival
+}
+
+// RouteOf returns the route to some voters of a configuration, with no leader yet.
+func RouteOf(shard cluster.ShardID, c *cluster.Config, term uint64, voters []cluster.NodeID) Route {
+	return Route{Shard: shard, Epoch: c.Version, Depth: c.Depth, Term: term, Voters: voters, Recovery: c.Recovery(), Revivals: c.Revivals}
+}
+
+// History returns that of the route's configuration.
+func (route *Route) History() cluster.History {
+	return cluster.History{Version: route.Epoch, Revivals: route.Revivals, Recovery: route.Recovery}
+}
+
+func encodeRevivals(list []cluster.Revival) (b []byte) {
+	for _, r := range list {
+		b = codec.AppendUints(b, uint64(r.Shard), r.From, uint64(r.At))
+	}
+	return b
+}
+
+// decodeRevivals fails outer if they are malformed.
+func decodeRevivals(b []byte, outer *codec.Reader) (list []cluster.Revival) {
+	r := codec.NewReader(b)
+	for r.More() {
+		list = append(list, cluster.Revival{Shard: cluster.ShardID(r.Uint()), From: r.Uint(), At: cluster.Millis(r.Uint())})
+	}
+	if r.Err() != nil {
+		outer.Fail()
+	}
+	return list
 }
 
 // encode returns a route by itself, as a record, or nil for none.
@@ -106,7 +138,7 @@ func (route *Route) encode() []byte {
 	for _, id := range route.Voters {
 		voters = codec.AppendUints(voters, uint64(id))
 	}
-	return codec.AppendRecord(nil, []uint64{uint64(route.Shard), route.Epoch, route.Term, uint64(route.Leader), uint64(route.Depth)}, voters)
+	return codec.AppendRecord(nil, []uint64{uint64(route.Shard), route.Epoch, route.Term, uint64(route.Leader), uint64(route.Depth), uint64(route.Recovery)}, voters, encodeRevivals(route.Revivals))
 }
 
 // decodeRoute reads what encode wrote. It fails outer if that is malformed.
@@ -118,10 +150,11 @@ func decodeRoute(b []byte, outer *codec.Reader) *Route {
 	f := r.Record()
 	route := &Route{
 		Shard: cluster.ShardID(f.Uint()), Epoch: f.Uint(), Term: f.Uint(), Leader: cluster.NodeID(f.Uint()),
-		Depth: cluster.Depth(f.Uint()),
+		Depth: cluster.Depth(f.Uint()), Recovery: cluster.ReplicaID(f.Uint()),
 	}
 	voters := codec.NewReader(f.Bytes())
 	route.Voters = readList(&voters, func(id *cluster.NodeID, r *codec.Reader) { *id = cluster.NodeID(r.Uint()) })
+	route.Revivals = decodeRevivals(f.Bytes(), &r)
 	if f.End(); r.Err() != nil || voters.Err() != nil || len(route.Voters) > cluster.MaxMembers {
 		outer.Fail()
 	}
@@ -154,7 +187,7 @@ func (routes Routes) MarshalBinary() ([]byte, error) {
 	}
 	if slices.ContainsFunc(routes, func(route Route) bool { return route.Epoch != 0 || route.Depth != 0 }) {
 		for _, route := range routes {
-			b = codec.AppendRecord(b, []uint64{route.Epoch, uint64(route.Depth)})
+			b = codec.AppendRecord(b, []uint64{route.Epoch, uint64(route.Depth), uint64(route.Recovery)}, encodeRevivals(route.Revivals))
 		}
 	}
 	return b, nil
@@ -190,7 +223,8 @@ func (routes *Routes) UnmarshalBinary(b []byte) error {
 	if r.More() {
 		for i := range *routes {
 			route, f := &(*routes)[i], r.Record()
-			route.Epoch, route.Depth = f.Uint(), cluster.Depth(f.Uint())
+			route.Epoch, route.Depth, route.Recovery = f.Uint(), cluster.Depth(f.Uint()), cluster.ReplicaID(f.Uint())
+			route.Revivals = decodeRevivals(f.Bytes(), &r)
 			f.End()
 		}
 	}

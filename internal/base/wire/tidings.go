@@ -24,6 +24,8 @@ type Tidings struct {
 	// Partial means that it is too new to know them all.
 	Held    []Holding `cbor:",omitempty"`
 	Partial bool      `cbor:",omitempty"`
+	// Histories are those of the Held that have been revived or recovered.
+	Histories map[cluster.ShardID]cluster.History `cbor:",omitempty"`
 	// Strays are those in its cell of shards that it does not have.
 	Strays []StrayOn `cbor:",omitempty"`
 	// Fit means that its cell has the pools for a shard's voters.
@@ -39,6 +41,13 @@ type Tidings struct {
 	Needy  bool    `cbor:",omitempty"`
 	// Wants are the room that its rescues wait for on the receiver's machines.
 	Wants []Shortage `cbor:",omitempty"`
+}
+
+// HistoryOf returns that of one of the Held.
+func (t *Tidings) HistoryOf(held Holding) cluster.History {
+	h := t.Histories[held.Shard]
+	h.Version = held.Version
+	return h
 }
 
 // Berth is a machine, with Room and Space as in its Report. Others is the bytes that it holds for other cells than the receiver's.

@@ -20,6 +20,12 @@ type ReplicaName struct {
 	_       struct{} `cbor:",toarray"`
 	Shard   cluster.ShardID
 	Replica cluster.ReplicaID
+	History cluster.History
+}
+
+// RemovedBy reports whether a configuration has removed the replica, and is not that of a former self.
+func (n ReplicaName) RemovedBy(c *cluster.Config) bool {
+	return c.Removed(n.Replica) && !c.History().Yields(n.History)
 }
 
 // Recollection answers a Progress of run Run with the latest batch that any other run of that node reported.

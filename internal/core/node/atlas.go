@@ -56,6 +56,9 @@ type cells struct {
 	unanswered int
 	// fenced has the cell of each machine that the atlas fences.
 	fenced map[cluster.NodeID]cluster.CellID
+	// disproved has the atlas's verdicts, and heeded counts those that the node has acted on.
+	disproved cluster.Disproved
+	heeded    int
 	// heardOther means that a node of another cell has sent its atlas since this one started.
 	heardOther bool
 
@@ -198,13 +201,13 @@ func (c *cells) tellCell(rows ...cluster.CellSummary) {
 
 // mergeFirsthand takes rows that this node is the first of its cell to see. If they raise the format the
 // whole cell hears at once, since a gateway uses it with every leader as soon as one node has told of it.
-// So it does of a cell in need, whose rescues wait for that.
+// So it does of a cell in need, whose rescues wait for that, and of verdicts.
 func (c *cells) mergeFirsthand(rows []cluster.CellSummary) {
-	before := c.atlas.ActiveFormat()
+	before, judged := c.atlas.ActiveFormat(), slices.ContainsFunc(rows, c.hasNewVerdicts)
 	needy := slices.DeleteFunc(slices.Clone(rows), func(row cluster.CellSummary) bool {
 		return !row.Needy || int(row.Cell) >= len(c.atlas) || c.atlas[row.Cell].Needy || c.atlas[row.Cell].Stamp >= row.Stamp
 	})
-	if c.merge(rows); c.atlas.ActiveFormat() > before {
+	if c.merge(rows); c.atlas.ActiveFormat() > before || judged {
 		c.tellCell(c.atlas...)
 	} else if len(needy) > 0 {
 		c.tellCell(needy...)

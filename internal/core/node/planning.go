@@ -42,6 +42,7 @@ func (n *Node) followPlanner() {
 		n.env.Log.Info("planning for the cell", "cell", self.Cell)
 		n.planning.planner = planner.New(n.spec, self.Cell, self.ID, n.env.Rand)
 		n.planning.planner.Advance(n.now.Mono, n.time)
+		n.planning.planner.Court.Disproved = n.cells.disproved
 	}
 	n.planning.machinesStale = true
 }

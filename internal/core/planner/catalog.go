@@ -31,7 +31,8 @@ type lodger struct {
 	wire.Holding
 	cell cluster.CellID
 	// round is that cell's count of tidings when it last claimed the shard.
-	round int
+	round   int
+	history cluster.History
 }
 
 func newCatalog(spec cluster.Spec, cell cluster.CellID) catalog {

@@ -73,5 +73,5 @@ func KnowsItsCell(p *Planner) bool { return p.informed() }
 // KnowsRemoved reports whether a replica is no longer a member of a shard of this cell.
 func KnowsRemoved(p *Planner, name wire.ReplicaName) bool {
 	s := p.shard(name.Shard)
-	return s != nil && s.config.Removed(name.Replica)
+	return s != nil && name.RemovedBy(&s.config)
 }

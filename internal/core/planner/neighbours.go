@@ -79,13 +79,15 @@ func (n *neighbours) holding(s *shard) wire.Holding {
 func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 	p := n.p
 	t := &wire.Tidings{
-		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed,
+		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed, Histories: map[cluster.ShardID]cluster.History{},
 		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit, Doomed: p.handover.staying == 0,
 		Needy: p.handover.inNeed() || p.queue.due[rescue] > 0, Berths: p.fleet.berths(cell, n.heard(cell) && n.cells[cell].needy), Wants: p.fleet.wants(cell),
 	}
 	for _, s := range p.shards {
 		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
-			t.Held = append(t.Held, n.holding(s))
+			if t.Held = append(t.Held, n.holding(s)); s.config.Revivals != nil || s.config.Rebuilt() {
+				t.Histories[s.id] = s.config.History()
+			}
 		}
 	}
 	if from := &n.cells[cell]; p.handover.fit || (n.heard(cell) && from.doomed) {
@@ -143,18 +145,24 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	asks := t.Ask || (t.Needy && !from.needy)
 	p.mingled = true
 	*from = neighbour{t.From, p.now, from.rounds + 1, t.Homes, t.Fit, t.Doomed, t.Needy, t.Time.Sub(p.agreed).Abs() < timesAgreeWithin+p.slack}
-	for _, held := range t.Held {
-		n.claim(t.Cell, held, ruling)
+	believed := slices.DeleteFunc(slices.Clone(t.Held), func(held wire.Holding) bool {
+		return !believe(p, held.Shard, t.HistoryOf(held), held.Serves)
+	})
+	for _, held := range believed {
+		n.claim(t.Cell, held, t.HistoryOf(held), ruling)
 	}
 	if !t.Partial {
 		n.withdraw(t.Cell)
 	}
-	for _, held := range t.Held {
+	for _, held := range believed {
 		for child := range p.spec.Children(held.Shard, 0, held.Depth) {
 			expect(p, child)
 		}
 	}
 	for _, stray := range t.Strays {
+		if h := stray.Stray.History; h != nil && isFormer(p, stray.Stray.Shard, *h) {
+			continue
+		}
 		expect(p, stray.Stray.Shard) // it may be the only trace of a child
 		on := machine{Machine: Machine{Machine: cluster.Machine{ID: stray.Node, Deadline: stray.Deadline}}}
 		if mayDelete(p, stray.Stray, &on) {
@@ -171,7 +179,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 }
 
 // claim takes a cell's word that it has a shard. The shard's home judges between that and any other word.
-func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, ruling *wire.Ruling) {
+func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, history cluster.History, ruling *wire.Ruling) {
 	p := n.p
 	s := p.shard(held.Shard)
 	other, lodged := p.lodgers[held.Shard]
@@ -189,7 +197,7 @@ func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, ruling *wire.
 	case other.cell != cell && held.Before(other.Holding):
 		ruling.Moved = append(ruling.Moved, other.Holding)
 	case lodged || p.homeOf(held.Shard) == p.cell:
-		if p.lodgers[held.Shard] = (lodger{held, cell, n.cells[cell].rounds}); s != nil {
+		if p.lodgers[held.Shard] = (lodger{held, cell, n.cells[cell].rounds, history}); s != nil {
 			n.giveUp(s, held)
 		}
 	}
@@ -225,8 +233,11 @@ func (n *neighbours) Heed(ruling *wire.Ruling) {
 }
 
 func (n *neighbours) noteStray(on *machine, stray wire.Stray) {
-	found := wire.StrayOn{Stray: wire.Stray{Shard: stray.Shard, Replica: stray.Replica}, Node: on.ID, Deadline: on.Deadline}
-	if n.p.grown() && len(n.strays) < mostStrays && !slices.Contains(n.strays, found) {
+	found := wire.StrayOn{Stray: wire.Stray{Shard: stray.Shard, Replica: stray.Replica, History: stray.History}, Node: on.ID, Deadline: on.Deadline}
+	same := func(s wire.StrayOn) bool {
+		return s.Node == on.ID && s.Stray.Shard == stray.Shard && s.Stray.Replica == stray.Replica
+	}
+	if n.p.grown() && len(n.strays) < mostStrays && !slices.ContainsFunc(n.strays, same) {
 		n.strays = append(n.strays, found)
 	}
 }

@@ -87,6 +87,9 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 // mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
+	if s != nil && stray.History != nil && s.config.History().Yields(*stray.History) {
+		return false
+	}
 	if s != nil && stray.Replica == cluster.Salvaged && s.needsSpareOn(on) {
 		return false
 	}
@@ -111,6 +114,9 @@ func (s *shard) lasts(now time.Duration) bool {
 }
 
 func (p *Planner) observeStray(from *machine, stray wire.Stray) {
+	if stray.History != nil && isFormer(p, stray.Shard, *stray.History) {
+		return
+	}
 	if p.shelters.observe(from, stray, p.fleet.machines, p.now); stray.Homeless > 0 {
 		p.handover.needUntil = p.now + needFor
 	}
@@ -170,6 +176,9 @@ func (s *shard) setLeader(m *machine) {
 }
 
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
+	if !believe(p, r.Shard, r.Config.History(), r.Service != wire.ServesNothing) {
+		return
+	}
 	s := adopt(p, r)
 	if s == nil {
 		if later, lodged := p.lodgers[r.Shard]; lodged {

@@ -82,7 +82,7 @@ func (p *Planner) Routes(since wire.MapCursor) (routes []wire.Route, cursor wire
 }
 
 func (s *shard) route(voters []cluster.NodeID) wire.Route {
-	route := wire.Route{Shard: s.id, Depth: s.config.Depth, Epoch: s.config.Version, Term: s.term, Voters: voters}
+	route := wire.RouteOf(s.id, &s.config, s.term, voters)
 	if s.leader != nil {
 		route.Leader = s.leader.ID
 	}

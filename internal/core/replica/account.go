@@ -110,7 +110,7 @@ func (h *Host) Strays() []wire.Stray {
 		if r.phase == running && r.election.lead == 0 && h.now-r.election.since > strayAfter {
 			self := r.state.Config.Member(r.ID())
 			votes := self != nil && self.Role != cluster.Learner && r.voice.doubt&blankBit == 0
-			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.salvage.homeless})
+			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.salvage.homeless, History: new(r.state.Config.History())})
 		}
 	}
 	return strays

@@ -15,7 +15,9 @@ import (
 
 // route returns where the shard is, as far as this replica knows.
 func (r *Replica) route() wire.Route {
-	return wire.Route{Shard: r.shard, Epoch: r.state.Config.Version, Depth: r.state.Config.Depth, Term: r.Term(), Leader: r.liveLeader(), Voters: r.state.Config.VoterNodes()}
+	route := wire.RouteOf(r.shard, &r.state.Config, r.Term(), r.state.Config.VoterNodes())
+	route.Leader = r.liveLeader()
+	return route
 }
 
 // noteMoved remembers, until the process ends, where a replica that is being dropped leaves its shard.

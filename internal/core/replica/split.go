@@ -27,6 +27,7 @@ func (o office) MaySplit() bool {
 func (o office) ProposeSplit(d *entry.Division) {
 	l, next := o.l, o.l.config().Next()
 	next.Depth++
+	listRevival(l.r, &next)
 	l.noteProposal(l.r.raft.ProposeSplit(&next, d), 0)
 	l.configIndex, l.adding = l.last, false
 }
@@ -50,6 +51,9 @@ func halve(r *Replica, at wire.LogEnd, d *entry.Division) *Replica {
 	r.hashes, r.state.Splits = h.Spec.Hashes(r.shard, config.Depth), append(slices.Clip(r.state.Splits), at)
 	r.span = r.hashes.Span()
 	h.put(child)
+	if term, opened := h.opened[r.shard]; opened {
+		h.opened[child.shard] = term
+	}
 	h.checkpoints.awaitSplit(r, child)
 	return child
 }

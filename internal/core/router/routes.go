@@ -29,7 +29,7 @@ func (d *directory) learnFrom(sender *peer, reply *wire.Reply) {
 	if p := d.fleet.byID[reply.From]; p != nil && p.silent {
 		d.fleet.cells[p.Cell].relayed[p.ID]++
 	}
-	if route := reply.Route; route != nil && d.learnDepth(route.Shard, route.Depth) && route.Epoch > d.shards[route.Shard].epoch {
+	if route := reply.Route; route != nil && d.believe(route) && d.learnDepth(route.Shard, route.Depth) && route.Epoch > d.shards[route.Shard].epoch {
 		d.takeRoute(route)
 	}
 }
@@ -39,7 +39,7 @@ func (d *directory) learnFrom(sender *peer, reply *wire.Reply) {
 func (d *directory) takePlanned(routes []wire.Route) {
 	for i := range routes {
 		route := &routes[i]
-		if !d.learnDepth(route.Shard, route.Depth) {
+		if !d.believe(route) || !d.learnDepth(route.Shard, route.Depth) {
 			continue
 		}
 		if s := d.shards[route.Shard]; route.Epoch >= s.epoch || (cluster.RecoveryBetween(route.Epoch, s.epoch) && d.allRefused(s)) {
@@ -58,7 +58,7 @@ func (d *directory) takeRoute(route *wire.Route) {
 		if c := d.cellOf(route.Shard); !s.routed {
 			s.routed, c.routed, c.progressed = true, c.routed+1, d.fleet.now.Mono
 		}
-		s.epoch = route.Epoch
+		s.epoch, s.revivals, s.recovery = route.Epoch, route.Revivals, route.Recovery
 	}
 	// Within a term, what the replicas said is fresher than the planner's word.
 	if route.Leader != 0 && (route.Term > s.term || s.leader == 0) {

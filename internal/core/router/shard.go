@@ -25,6 +25,9 @@ type shard struct {
 	// epoch is that of the voters' route, or zero if it is not known. No answer comes from an earlier configuration:
 	// each request names it, for a leader to refuse, and the router itself checks the answers to polls.
 	epoch uint64
+	// recovery and revivals are those of that configuration.
+	recovery cluster.ReplicaID
+	revivals []cluster.Revival
 	// heldAt is when it last held a call, or zero if it has held none since its cell was last asked for the map.
 	heldAt time.Duration
 	// lastHeld is when it last held one at all. unchecked means that this came after a pause, and that the planner has not been heard on it since.

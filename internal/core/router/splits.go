@@ -61,7 +61,13 @@ func (d *directory) learnDepth(id cluster.ShardID, depth cluster.Depth) bool {
 // forgetLostSplits takes a rebuilt shard's word on its depth. A recovery that finds no trace of a split, with both halves lost, brings back the whole.
 // If the word is merely old, the router is told of the split again.
 func (d *directory) forgetLostSplits(route *wire.Route) {
-	if route.Epoch >= cluster.RecoveryLeap && route.Depth < d.owners.Range(route.Shard).Depth && d.spec.Valid(route.Shard, route.Depth) {
+	if route.Epoch >= cluster.RecoveryLeap {
+		d.undoSplits(route)
+	}
+}
+
+func (d *directory) undoSplits(route *wire.Route) {
+	if route.Depth < d.owners.Range(route.Shard).Depth && d.spec.Valid(route.Shard, route.Depth) {
 		whole := d.spec.Hashes(route.Shard, route.Depth)
 		for part := range d.owners.Over(whole) {
 			d.shards[part.Shard].hashes = cluster.HashRange{First: 1}
@@ -74,7 +80,7 @@ func (d *directory) forgetLostSplits(route *wire.Route) {
 // child returns the best guess at a shard that comes from this one. A router that is still fetching
 // the map does not count that as a route, since the split may be long past.
 func (s *shard) child(id cluster.ShardID) *shard {
-	child := &shard{id: id, cell: s.cell, leader: s.leader, voters: s.voters, epoch: s.epoch, lead: s.lead, leadAt: s.leadAt, routed: s.routed && s.cell.mapped}
+	child := &shard{id: id, cell: s.cell, leader: s.leader, voters: s.voters, epoch: s.epoch, recovery: s.recovery, revivals: s.revivals, lead: s.lead, leadAt: s.leadAt, routed: s.routed && s.cell.mapped}
 	if s.cell.shards++; child.routed {
 		s.cell.routed++
 	}

@@ -133,6 +133,10 @@ func (w *world) checkRestart(m *machine) {
 
 // observe checks a node after a step.
 func (w *world) observe(m *machine) {
+	if w.unobserved {
+		m.outbound.votes, m.outbound.acks = nil, nil
+		return
+	}
 	replicas := m.node.Replicas()
 	w.checkOwners(m, replicas)
 	for _, r := range replicas {

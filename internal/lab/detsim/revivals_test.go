@@ -5,6 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 // tellRevival requires a story to reach its hazard, every answer to be right, and the cluster to heal.
@@ -109,4 +113,82 @@ func TestAFormerSelfServesNoGatewayThatKnowsBetter(t *testing.T) {
 			mend()
 		})(w)
 	})
+}
+
+// replaceAll drains every machine into a new one.
+func (s *stage) replaceAll() {
+	old := s.running()
+	for pool := range s.setup.pools {
+		s.addMachine(spotMachine(pool))
+	}
+	s.pass(5 * time.Second)
+	s.drainAll(old)
+}
+
+// outgrowTheShard has former selves pass their shards' versions and split, while they are cut off with a gateway that learns of that.
+func (s *stage) outgrowTheShard(taken *snapshots) {
+	s.rest()
+	s.traffic.stopped = true
+	s.awaitAnswers()
+	s.useEveryKey()
+	versions := map[cluster.ShardID]uint64{}
+	for _, shard := range s.shards() {
+		versions[shard] = s.ledger(shard).newest().Version + 5
+	}
+	mend := s.sever(append(hostsOf(taken.of), &s.operator.host, &s.near.host)...)
+	s.swapDisks(taken)
+	s.unobserved = true
+	s.pass(unheardFor)
+	s.bootGateway(s.near)
+	for range 300 {
+		for _, m := range taken.of {
+			for _, r := range m.node.Replicas() {
+				c := r.Config()
+				order := &wire.Order{Action: wire.Prefer, Shard: r.Shard(), Version: c.Version, Replica: c.Members[1].ID}
+				if c.Version >= versions[r.Shard()] {
+					order.Action = wire.SplitShard
+				}
+				if s.reachedIf(c.Depth > 0, cellRestored); r.Leads() && c.Depth == 0 {
+					s.operator.send(m, order)
+				}
+			}
+		}
+		s.pass(100 * time.Millisecond)
+	}
+	mend()
+	s.pass(40 * time.Second)
+	s.unobserved = false
+	for _, m := range s.running() {
+		if slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return r.Config().Depth > 0 }) {
+			fail("a former self lives on", "%s", m.name)
+		}
+	}
+	for _, k := range s.traffic.keys {
+		s.mustServe("a gateway still goes by a former self", 20*time.Second, s.near, k, k.read)
+	}
+}
+
+func TestAFormerSelfThatOutgrowsItsShardIsDeleted(t *testing.T) {
+	for name, play := range map[string]func(*world, *snapshots){
+		"in one cell": func(w *world, taken *snapshots) {
+			s := &stage{world: w, key: w.traffic.keys[0], shard: w.traffic.keys[0].shard, near: w.gateways[0], far: w.gateways[1]}
+			s.replaceAll()
+			s.outgrowTheShard(taken)
+		},
+		"in two": func(w *world, taken *snapshots) {
+			inFirstCell(func(s *stage) {
+				s.drainAll(taken.of)
+				s.outgrowTheShard(taken)
+			})(w)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tellRevival(t, cellRestored, func(w *world) {
+				w.promisesOnly = true
+				w.pass(10 * time.Second)
+				play(w, snapshot(w.running()))
+			})
+		})
+	}
 }

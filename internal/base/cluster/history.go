@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Old disks that hear nobody who knows better elect a leader for their shard's former self. Its versions may then pass the true shard's.
+// So a configuration lists where its history went on from disks, and of two histories, the one that went on from a configuration which
+// the other had left is the former self. docs/replication.md has the argument.
+
+const (
+	// MaxRevivals is how many a configuration keeps.
+	MaxRevivals = 4
+	// maxVerdicts is how many a row of the atlas keeps.
+	maxVerdicts = 1024
+)
+
+// Revival is a shard's first change of configuration under a leader that has started from a disk. Children inherit it.
+type Revival struct {
+	_     struct{} `cbor:",toarray"`
+	Shard ShardID  `json:"shard"`
+	// From is the version that was changed.
+	From uint64 `json:"from"`
+	// At is the date. It rises within one history.
+	At Millis `json:"at"`
+}
+
+func (r Revival) compare(other Revival) int {
+	return cmp.Or(cmp.Compare(r.From, other.From), cmp.Compare(r.At, other.At), cmp.Compare(r.Shard, other.Shard))
+}
+
+// History is how a shard has come to a configuration.
+type History struct {
+	_        struct{} `cbor:",toarray"`
+	Version  uint64
+	Revivals []Revival
+	Recovery ReplicaID
+}
+
+// History returns the configuration's.
+func (c *Config) History() History {
+	return History{Version: c.Version, Revivals: c.Revivals, Recovery: c.Recovery()}
+}
+
+// Revive adds a revival to a configuration that is about to be proposed.
+func (c *Config) Revive(shard ShardID, date Millis) {
+	kept := c.Revivals[max(len(c.Revivals)+1-MaxRevivals, 0):]
+	if len(kept) > 0 {
+		date = max(date, kept[len(kept)-1].At+1)
+	}
+	c.Revivals = append(slices.Clip(kept), Revival{Shard: shard, From: c.Version - 1, At: date})
+}
+
+// StraysFrom reports whether this is a former self of another history of some of the same hashes, and by which revival.
+// It never holds between two stages of one history, nor across a recovery, where only an operator can choose.
+func (h History) StraysFrom(other History) (Revival, bool) {
+	own, strays := h.unknownTo(other)
+	if !strays || h.Recovery != other.Recovery || RecoveryBetween(min(h.Version, other.Version), max(h.Version, other.Version)) {
+		return own, false
+	}
+	others, both := other.unknownTo(h)
+	return own, !both || own.compare(others) < 0
+}
+
+// Yields is StraysFrom without the revival.
+func (h History) Yields(to History) bool {
+	_, strays := h.StraysFrom(to)
+	return strays
+}
+
+// unknownTo returns the first revival that another history has passed by.
+func (h History) unknownTo(other History) (Revival, bool) {
+	for _, r := range h.Revivals {
+		forgotten := len(other.Revivals) >= MaxRevivals && r.From < other.Revivals[0].From && r.At < other.Revivals[0].At
+		if r.From < other.Version && !forgotten && !slices.Contains(other.Revivals, r) && !RecoveryBetween(r.From, h.Version) {
+			return r, true
+		}
+	}
+	return Revival{}, false
+}
+
+// Verdict says that a revival made a former self. A planner gives it while the true shard serves.
+type Verdict struct {
+	_       struct{} `cbor:",toarray"`
+	Revival Revival
+	// Given is the stamp of the row that first had it.
+	Given Millis
+}
+
+// mergeVerdicts returns the latest of both, in order.
+func mergeVerdicts(a, b []Verdict) []Verdict {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(v, w Verdict) int { return cmp.Or(cmp.Compare(v.Given, w.Given), v.Revival.compare(w.Revival)) })
+	all = slices.Compact(all)
+	return all[max(len(all)-maxVerdicts, 0):]
+}
+
+// Disproved has the revivals that there are verdicts on.
+type Disproved map[Revival]bool
+
+// Has reports whether a history comes from one of them, and not by way of a recovery.
+func (d Disproved) Has(h History) bool {
+	return slices.ContainsFunc(h.Revivals, func(r Revival) bool { return d[r] && !RecoveryBetween(r.From, h.Version) })
+}

@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// goOn returns the stages of a history of some changes. One that is not zero is a revival at that date.
+func goOn(c Config, changes ...Millis) (stages []Config) {
+	for _, date := range changes {
+		if c = c.Next(); date != 0 {
+			c.Revive(0, date)
+		}
+		stages = append(stages, c)
+	}
+	return stages
+}
+
+func TestNoStageOfOneHistoryStraysFromAnotherWhateverTheClocks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	changes := make([]Millis, 200)
+	for i := range changes {
+		changes[i] = Millis(random.IntN(2) * random.IntN(1000))
+	}
+	stages := goOn(Config{Version: 1}, changes...)
+	for _, a := range stages {
+		for _, b := range stages {
+			if a.History().Yields(b.History()) {
+				t.Fatalf("%+v yields to %+v", a.History(), b.History())
+			}
+		}
+	}
+}
+
+func TestAFormerSelfYieldsHoweverFarItHasCome(t *testing.T) {
+	for name, c := range map[string]struct{ shard, former []Millis }{
+		"it has changed more often":           {[]Millis{0}, []Millis{50, 0, 0, 0}},
+		"both have restarted since":           {[]Millis{0, 60, 0}, []Millis{50, 0, 70, 0, 80}},
+		"its clocks are behind":               {[]Millis{0, 60, 0}, []Millis{5, 0, 0, 0}},
+		"both went on from the same stop":     {[]Millis{10, 0}, []Millis{50, 0, 0}},
+		"the shard has restarted again often": {[]Millis{10, 11, 12, 13, 14, 15}, []Millis{50, 0, 0, 0, 0, 0, 0, 0}},
+	} {
+		for _, shard := range goOn(Config{Version: 7}, c.shard...) {
+			for _, former := range goOn(Config{Version: 7}, c.former...) {
+				if !former.History().Yields(shard.History()) || shard.History().Yields(former.History()) {
+					t.Errorf("%s: %+v does not yield to %+v", name, former.History(), shard.History())
+				}
+				if former.Skipped = (IDRanges{{6, RecoveryLeap}}); former.History().Yields(shard.History()) {
+					t.Errorf("%s: it yields across a recovery", name)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A former self that has changed its members or split cannot be told by its version. Whichever planner hears of both
+// histories goes by their revivals, and its verdict has every node delete the former self and all its children.
+
+// charge is the revival of a former self, and the shard that shows it to be one.
+type charge struct {
+	revival cluster.Revival
+	shard   cluster.ShardID
+}
+
+// court is a planner's part in that.
+type court struct {
+	// Disproved is for the node to set.
+	Disproved cluster.Disproved
+	// charges wait for their true shards to serve. Until then a recovery may need their rows.
+	charges  []charge
+	verdicts []cluster.Revival
+}
+
+// historyOf returns what a planner knows of a shard, in whichever cell.
+func historyOf(p *Planner, id cluster.ShardID) (cluster.History, cluster.Depth) {
+	if s := p.shard(id); s != nil {
+		return s.config.History(), s.config.Depth
+	}
+	return p.lodgers[id].history, p.lodgers[id].Depth
+}
+
+func (c *court) accuse(r cluster.Revival, by cluster.ShardID) {
+	if !slices.Contains(c.charges, charge{r, by}) {
+		c.charges = append(c.charges, charge{r, by})
+	}
+}
+
+// isFormer reports whether a history of a shard is known to be that of a former self.
+func isFormer(p *Planner, id cluster.ShardID, h cluster.History) bool {
+	if p.Court.Disproved.Has(h) {
+		return true
+	}
+	// An ancestor shares its history only until the split.
+	for parted := cluster.Depth(math.MaxUint8); len(h.Revivals) > 0; id = p.spec.Parent(id) {
+		known, depth := historyOf(p, id)
+		if r, strays := h.StraysFrom(known); strays && depth < parted {
+			p.Court.accuse(r, id)
+			return true
+		}
+		if parted = p.spec.BornAt(id); parted == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// believe reports whether word of a shard counts. If that shows the planner to have gone by a former self, it forgets that.
+func believe(p *Planner, id cluster.ShardID, h cluster.History, serves bool) bool {
+	if isFormer(p, id, h) {
+		return false
+	}
+	known, _ := historyOf(p, id)
+	if r, strays := known.StraysFrom(h); strays {
+		if serves {
+			p.Court.verdicts = append(p.Court.verdicts, r)
+		} else {
+			p.Court.accuse(r, id)
+		}
+		if delete(p.lodgers, id); p.shard(id) != nil {
+			forget(p, p.shard(id))
+		}
+	}
+	return true
+}
+
+// Verdicts returns the revivals that have been disproved since the last call.
+func Verdicts(p *Planner) []cluster.Revival {
+	c := &p.Court
+	given := c.verdicts
+	c.verdicts, c.charges = nil, slices.DeleteFunc(c.charges, func(accused charge) bool {
+		l := p.lodgers[accused.shard]
+		serves := l.Serves && p.Neighbours.heard(l.cell)
+		if s := p.shard(accused.shard); s != nil {
+			serves = p.Neighbours.holding(s).Serves
+		}
+		if known, _ := historyOf(p, accused.shard); serves && !slices.Contains(known.Revivals, accused.revival) {
+			given = append(given, accused.revival)
+		}
+		return serves
+	})
+	return given
+}
