@@ -26,8 +26,9 @@ type Revival struct {
 	At Millis `json:"at"`
 }
 
+// compare puts that of a former self first: it is from the earlier version, or else the second start from the same.
 func (r Revival) compare(other Revival) int {
-	return cmp.Or(cmp.Compare(r.From, other.From), cmp.Compare(r.At, other.At), cmp.Compare(r.Shard, other.Shard))
+	return cmp.Or(cmp.Compare(r.From, other.From), cmp.Compare(other.At, r.At), cmp.Compare(r.Shard, other.Shard))
 }
 
 // History is how a shard has come to a configuration.
