@@ -8,9 +8,10 @@ import (
 )
 
 type backupCommand struct {
-	To          string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already, unless with --incremental."`
-	Incremental bool   `help:"Add a backup to the series in that place, and send only what has changed since the last."`
-	Resume      bool   `help:"Keep the shards that an unfinished or partial backup in that place has copied. The backup is then as old as that one."`
+	To             string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already, unless with --incremental."`
+	Incremental    bool   `help:"Add a backup to the series in that place, and send only what has changed since the last."`
+	Resume         bool   `help:"Keep the shards that an unfinished or partial backup in that place has copied. The backup is then as old as that one."`
+	AcceptDataLoss bool   `help:"Give up the keys of the shards that 'recover' has recreated empty. Until that, or their restore, every backup is partial."`
 	copyFlags
 	transferFlags
 	s3Flags
@@ -27,6 +28,11 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	return c.withSource(ctx, func(source backup.Source) error {
 		return c.showing(ctx, nil, func(o backup.Options) error {
 			o.Incremental, o.Fleet = c.Incremental, c.fleet(c.Seed, c.SecretFile)
+			if c.AcceptDataLoss {
+				if err := backup.AcceptLosses(ctx, source.Cluster, o); err != nil {
+					return err
+				}
+			}
 			manifest, err := backup.Write(ctx, source, storage, c.Resume, o)
 			if err == nil {
 				fmt.Printf("Backed up to %s: %s.\n", manifest.Place, describeBackup(manifest))

@@ -10,7 +10,7 @@ A restore and an import went on after a shard was rebuilt from a survivor that w
 **Fix.** A shard tells its last recovery. Restores and imports ask before their first write and at their end, and fail if it has changed. A backup or export notes the recoveries with its cut, and leaves out a shard that has a later one.
 The manifest has each shard's too, so `restore --hashes` refuses a backup that was taken after the shard was recreated.
 
-**Limit.** A backup that begins after the loss is whole, with the shard as it was recovered. `prune` counts it, so it can push out the last backup that has the lost keys.
+A backup that begins after the loss needed [another fix](resume-after-recover-is-whole.md).
 
 **Cost.** One more read of each shard for a backup, and two for a restore. Nothing is checked below format 7.
 

@@ -10,6 +10,6 @@
 
 **What else was considered.** Keeping or dropping each token by its keys. A record does not name them, and a request on two keys of which one is restored has no right reply.
 
-**Cost.** A repeat that crosses such a restore gets an error, even if the restore left its keys alone. `overwrite` walks every key of the cluster once; that was not timed. Below format 7 it cannot, and says so. An import leaves tokens as they are.
+**Cost.** A repeat that crosses such a restore gets an error, even if the restore left its keys alone. `overwrite` walks every key of the cluster once; that was not timed. Imports and unfinished restores needed [more](unfinished-restore-keeps-tokens.md).
 
 **Test.** `TestAfterARestoreNoTokenVouchesForAChangeThatMayBeMissing`, `test/faults/restore_and_tokens.py` and `keep_restores_false_tokens.py`.

@@ -61,7 +61,7 @@ type Config struct {
 	Sealed bool `json:"sealed,omitempty"`
 	// Owed is the index of a sealed shard's last write, if that still waited for a machine that outlasts the voters. It needs Format7.
 	Owed uint64 `json:"owed,omitempty"`
-	// Skipped has the ids that each recovery leapt over, the latest last.
+	// Skipped has the ids that each recovery leapt over, the latest last. One that began without rows puts an empty range first.
 	Skipped IDRanges `json:"skipped,omitempty"`
 	// Depth says which hashes the shard owns: see Spec.Hashes. A split is the change that raises it. It needs Format6.
 	Depth Depth `json:"depth,omitempty"`
@@ -154,6 +154,9 @@ func (c *Config) Recovery() ReplicaID {
 	}
 	return c.Skipped[len(c.Skipped)-1].To
 }
+
+// Recreated reports whether some recovery has begun the shard, or a forebear, without any rows.
+func (c *Config) Recreated() bool { return len(c.Skipped) > 0 && c.Skipped[0] == IDRange{} }
 
 // Joint reports whether the voters are being changed.
 func (c *Config) Joint() bool {

@@ -121,6 +121,9 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	s := firstState(id, cluster.Config{Version: order.Version + cluster.RecoveryLeap, Members: []cluster.Member{self}, NextID: id + 1, Depth: depth})
 	if order.Unseen != 0 {
 		s.Config.Skipped = append(slices.Clone(order.Replica.Config.Skipped), cluster.IDRange{From: order.Unseen, To: id})
+		if old == nil || (old.state.Hollow && !old.state.Relic) {
+			s.Config.Skipped = slices.Insert(s.Config.Skipped, 0, cluster.IDRange{})
+		}
 	}
 	if old != nil {
 		cutDown(old, depth)

@@ -55,6 +55,8 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 	switch {
 	case errors.Is(err, errRebuilt):
 		return nil, fmt.Errorf("%w\nThis backup cannot be completed. Restore what was lost from an earlier one, and then take a new one, without --resume", err)
+	case errors.Is(err, errNotRefilled):
+		return nil, err
 	case errors.Is(err, ErrPartial):
 		return nil, fmt.Errorf("%w\nTo complete it, run the same command with --resume. To use it as it is, restore with --partial", err)
 	case err != nil:
@@ -128,7 +130,7 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 	p := newProgress(m, from.expected(), to, o)
 	err := o.eachShard(ctx, "copied", m.shardIDs(), func(ctx context.Context, shard cluster.ShardID, add adder) (Contents, error) {
 		file, try := p.of(shard)
-		if file.saved() && !file.Undecided {
+		if file.saved() && !file.Undecided && !file.Emptied {
 			if err := o.verifyNear(ctx, to, m.part(shard), shard, false); !errors.Is(err, ErrDamaged) {
 				return file.Contents, err
 			}
@@ -182,7 +184,7 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 	if err := o.checkUnpruned(ctx, to); err != nil {
 		return err
 	}
-	if m.Finished = time.Now().UTC(); failure == nil {
+	if m.Finished = time.Now().UTC(); failure == nil && m.emptied() == nil {
 		m.Cut = nil
 		if err := m.publish(ctx, to, o); err != nil {
 			return err
@@ -191,6 +193,8 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 	}
 	if err := m.write(ctx, to, progressName, o); err != nil {
 		return err
+	} else if failure == nil {
+		return fmt.Errorf("%w: %w", m.CheckWhole(), errNotRefilled)
 	}
 	return fmt.Errorf("%w. On the last of them it %w", m.CheckWhole(), failure)
 }

@@ -65,7 +65,7 @@ func (o Options) withFleet(ctx context.Context, nodes *machines, place Storage, 
 
 // try succeeds if any voter of one shard can use the place. It returns about how many nodes there are.
 func (c *crew) try(ctx context.Context, trial reachOrder) (nodes int, err error) {
-	if c.cluster.Format() < max(cluster.Format6, c.options.leastFormat) {
+	if c.cluster.Format() < cluster.Format6 {
 		return 0, errors.New("some nodes run an older release")
 	} else if c.bucket.isDirectory() {
 		return 0, errors.New("a directory bucket would give each node the keys to all of it")
@@ -182,7 +182,9 @@ func (c *crew) copyOn(ctx context.Context, m *cluster.Machine, at moment, f fili
 
 // runNear has some voter of a shard do a task, and with patience asks others. It calls next for each try.
 func (c *crew) runNear(ctx context.Context, shard cluster.ShardID, next func() *task, heed listener) (done *outcome, err error) {
-	mayPass := func(err error) bool { return !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrCannotResume) }
+	mayPass := func(err error) bool {
+		return !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrCannotResume) && !errors.Is(err, errLapsed)
+	}
 	err = c.options.retry(ctx, mayPass, func() error {
 		cell := c.cellOf(shard)
 		holding, err := c.locate(ctx, cell, shard)

@@ -46,7 +46,7 @@ func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable
 		r.begin(ctx, cut)
 		err = copyAll(r)
 		lost := errors.Is(err, errCutLost)
-		if err == nil || lost || !resumable {
+		if err == nil || lost || !resumable || errors.Is(err, errNotRefilled) {
 			r.dismiss(ctx)
 		}
 		if r.close(); !lost {

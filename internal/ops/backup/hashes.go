@@ -54,3 +54,13 @@ func (h Hashes) orAll() Hashes {
 func (h Hashes) overlap(hashes cluster.HashRange) bool {
 	return slices.ContainsFunc(h.orAll(), hashes.Overlaps)
 }
+
+// cover reports whether they have all of a range.
+func (h Hashes) cover(hashes cluster.HashRange) bool {
+	for _, r := range h.orAll() {
+		if r.Has(hashes.First) {
+			return r.Last >= hashes.Last || h.cover(cluster.HashRange{First: r.Last + 1, Last: hashes.Last})
+		}
+	}
+	return false
+}

@@ -42,7 +42,7 @@ func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally 
 	if err := r.begin(ctx, func() error { return over("compared", r.expect) }); err != nil {
 		return tally, 0, err
 	}
-	err = over("imported", r.write)
+	err = r.writeKeys(ctx, func() error { return over("imported", r.write) })
 	return r.tally, r.skipped, r.finish(ctx, "import", err)
 }
 

@@ -57,8 +57,6 @@ type Options struct {
 
 	// crew is set while the nodes do the work.
 	crew *crew
-	// leastFormat is what they need for this job, if not just cluster.Format6.
-	leastFormat cluster.Format
 	// scratch is the directory for spools, if not the system's.
 	scratch     string
 	overlapKeys int // in place of the constant
@@ -70,7 +68,7 @@ func (o *Options) matches(key []byte) bool {
 
 // Progress is how far one pass has got.
 type Progress struct {
-	// Pass is "copied", "verified", "restored", "exported", "compared", "imported" or "checked".
+	// Pass is "copied", "verified", "prepared", "restored", "exported", "compared", "imported" or "checked".
 	Pass string
 	// Shards of AllShards are done, and Contents is what they hold.
 	Shards, AllShards int

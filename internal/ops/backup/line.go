@@ -85,7 +85,7 @@ type message struct {
 }
 
 // causes are the errors that keep their meaning on a line. Their positions are part of the protocol.
-var causes = []error{errNotKept, ErrDamaged, ErrCannotResume, snapshot.ErrBusy, snapshot.ErrRefused, errPassing, errRebuilt}
+var causes = []error{errNotKept, ErrDamaged, ErrCannotResume, snapshot.ErrBusy, snapshot.ErrRefused, errPassing, errRebuilt, errLapsed}
 
 // failure is an error from the other end.
 type failure struct {

@@ -28,26 +28,53 @@ type loadOrder struct {
 	// Again means that another node may have done some of the part.
 	Again bool
 	// These need cluster.Format7.
-	Hashes       Hashes `cbor:",omitempty"`
-	DoubtsTokens bool   `cbor:",omitempty"`
+	Hashes Hashes `cbor:",omitempty"`
+	Tokens bool   `cbor:",omitempty"`
+	Lease  uint64 `cbor:",omitempty"`
+}
+
+// pass is one reading of a backup's files.
+type pass int
+
+const (
+	comparePass pass = iota
+	// All tokens come before any key, or a repeat could apply a request again whose keys are in another shard than its token.
+	tokensPass
+	keysPass
+	// onlyPass is that of release 0.8's command, which has no lease.
+	onlyPass
+)
+
+func (l *loadOrder) pass() pass {
+	switch {
+	case l.Compare:
+		return comparePass
+	case l.Tokens:
+		return tokensPass
+	case l.Lease == 0:
+		return onlyPass
+	}
+	return keysPass
 }
 
 // load makes one pass over a part.
-func (r *restore) load(ctx context.Context, from Storage, p *part, compare bool) error {
+func (r *restore) load(ctx context.Context, from Storage, p *part, what pass) error {
 	b, position := batch{owners: r.to.Map(), send: r.write, limit: r.batchWeight}, uint64(0)
-	if compare {
+	if what == comparePass {
 		b.send = r.expect
 	}
 	err := r.read(ctx, from, p, func(e command.Entry) error {
 		if e.Offset == 0 {
 			position++
 		}
-		switch {
-		case !r.takes(&e) || (e.Kind == command.ScriptEntry && compare):
+		switch token := e.Kind == command.TokenEntry; {
+		case !r.takes(&e), e.Kind == command.ScriptEntry && what == comparePass, what != onlyPass && token != (what == tokensPass):
 			return nil
 		case e.Kind == command.ScriptEntry:
 			return r.loadScript(ctx, &e)
-		case e.Kind == command.TokenEntry && r.doubtsTokens:
+		case what == tokensPass:
+			return b.add(ctx, item{Entry: e, part: uint64(p.Shard)})
+		case token && len(r.Match) > 0:
 			e.Doubt()
 		}
 		return b.add(ctx, item{e, uint64(p.Shard), position})
@@ -65,11 +92,11 @@ func (r *restore) hasty() bool { return r.existing == Refuse }
 func (t *task) pacesWrites() bool { return t.Load != nil && !t.Load.Compare && !t.Hasty }
 
 // delegate is load on a node that holds the first of the part's hashes.
-func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRange, compare bool) error {
+func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRange, what pass) error {
 	if err := cluster.Cover(r.to.Map, hashes, func(shard cluster.Range) error { return r.enter(ctx, shard.HashRange) }); err != nil {
 		return err
 	}
-	if !compare {
+	if what != comparePass {
 		if err := r.renew(ctx); err != nil {
 			return err
 		}
@@ -78,10 +105,17 @@ func (r *restore) delegate(ctx context.Context, p *part, hashes cluster.HashRang
 		}
 	}
 	tries := 0
-	done, err := r.crew.runNear(ctx, r.to.Map().ShardOf(hashes.First), func() *task {
-		tries++
-		return &task{Hasty: r.hasty(), Part: p, Load: &loadOrder{r.existing, command.Words(r.Match...), r.note.marks, compare, r.resumed, tries > 1, r.Hashes, r.doubtsTokens}}
-	}, listener{refused: r.noteRefusal})
+	var done *outcome
+	err := r.leased(ctx, func(lease uint64) (err error) {
+		done, err = r.crew.runNear(ctx, r.to.Map().ShardOf(hashes.First), func() *task {
+			tries++
+			return &task{Hasty: r.hasty(), Part: p, Load: &loadOrder{
+				Existing: r.existing, Match: command.Words(r.Match...), Marks: r.note.marks, Resumed: r.resumed, Again: tries > 1,
+				Compare: what == comparePass, Tokens: what == tokensPass, Hashes: r.Hashes, Lease: lease,
+			}}
+		}, listener{refused: r.noteRefusal})
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -99,10 +133,10 @@ func (l *loadOrder) carryOut(ctx context.Context, from Storage, p *part, to Clus
 	r := newRestore(to, l.Existing, o)
 	r.pace = func(ctx context.Context, bytes int) error { return pace(ctx, copiesMade*bytes) }
 	r.delegated, r.again, r.resumed, r.note.marks, r.run = true, l.Again, l.Resumed, l.Marks, rand.Uint64()|1
-	r.Hashes, r.doubtsTokens = l.Hashes, l.DoubtsTokens || len(l.Match) > 0 // of which the command of 0.8 says only the latter
+	r.Hashes, r.lease.id, r.lease.ready = l.Hashes, l.Lease, true
 	if !r.hasty() {
 		r.batchWeight = gentleWeight
 	}
-	err := r.load(ctx, from, p, l.Compare)
+	err := r.load(ctx, from, p, l.pass())
 	return outcome{Tally: r.tally}, err
 }

@@ -64,6 +64,8 @@ func (s series) appraise(ctx context.Context, f folder) (state string, whole boo
 			return "", false, fmt.Errorf("%s: %w", f, err)
 		case len(m.Missing()) == len(m.Shards):
 			return "", false, nil
+		case m.emptied() != nil:
+			state = "lacks the keys of shards that were lost"
 		case !m.Done:
 			state = fmt.Sprintf("is unfinished, with %d of %d shards", len(m.Shards)-len(m.Missing()), len(m.Shards))
 		default: // it may have finished just now

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
@@ -115,5 +117,27 @@ func TestAPartialBackupIsFoundBehindARunThatCopiedNothing(t *testing.T) {
 		if got, err := Newest(t.Context(), place, unfinished, testOptions); err != nil || got != place.Folder(want) {
 			t.Errorf("got %v, %v, want %s", got, err, want)
 		}
+	}
+}
+
+func TestACopiedFolderWithoutALabelIsNotTakenForTheNewest(t *testing.T) {
+	for _, copied := range [][]string{{"000001"}, {"000002"}, {"000001", "000002"}} {
+		synctest.Test(t, func(t *testing.T) {
+			place, s := t.TempDir(), newShop(100)
+			for night := range 3 {
+				s.churn(20)
+				s.begin(t, Dir(place))()
+				must(t, os.Truncate(filepath.Join(place, folderName(night+1), unprunedName), 0))
+				time.Sleep(time.Hour)
+			}
+			wantKeys(t, Dir(place), s.keys)
+			for _, name := range copied {
+				must(t, os.CopyFS(filepath.Join(place, "9"+name[1:]), os.DirFS(filepath.Join(place, name))))
+			}
+			_, err := Newest(t.Context(), Dir(place), false, testOptions)
+			wantError(t, err, "did not put there")
+			prune(t, Dir(place), 1)
+			wantKeys(t, Dir(place).Folder("000003"), s.keys)
+		})
 	}
 }

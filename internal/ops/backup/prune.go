@@ -83,10 +83,10 @@ func PlanPruning(ctx context.Context, place Storage, keep int, describe func(*Ma
 			continue
 		}
 		p.Kept = append(p.Kept, Kept{folderName(f.number), "nothing shows that it belongs to this series"})
-		if m, err := p.readManifest(ctx, f, manifestName); err == nil { // a renamed backup still borrows
+		if m, err := p.soundManifest(ctx, f); err != nil {
+			return nil, err
+		} else if m != nil { // a renamed backup still borrows
 			p.spare(f, m)
-		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
-			return nil, fmt.Errorf("%s: %w", f, err)
 		}
 	}
 	slices.SortFunc(p.Kept, func(a, b Kept) int { return cmp.Compare(numberIn(b.Folder, "", ""), numberIn(a.Folder, "", "")) })

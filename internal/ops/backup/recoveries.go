@@ -47,9 +47,6 @@ func (r *Recoveries) lack(spec cluster.Spec, shard cluster.ShardID, config *clus
 
 // eachRecovery gives use the recovery of each shard that has some hashes.
 func (r *restore) eachRecovery(ctx context.Context, hashes cluster.HashRange, use func(cluster.Range, cluster.ReplicaID) error) error {
-	if r.to.Format() < cluster.Format7 {
-		return nil
-	}
 	return r.do(ctx, func(k command.Keyspace) error {
 		return cluster.Cover(k.Map, hashes, func(shard cluster.Range) error {
 			recovery, err := askRecovery(ctx, r.to, shard.HashRange)

@@ -97,9 +97,6 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	r.name(m.ID)
 	total, _ := m.Total()
 	r.allTokens = total.Tokens > 0 && len(o.Match)+len(o.Hashes) == 0 && m.CheckWhole() == nil
-	if len(o.Hashes) > 0 || total.Tokens > 0 {
-		o.leastFormat = cluster.Format7 // older nodes would pass over those parts of a loadOrder
-	}
 	// This look saves waiting for a refusal. A later one is the one that counts.
 	if _, err := r.admit(ctx); err != nil {
 		return r.tally, err
@@ -107,23 +104,39 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	if err := r.checkFromBefore(ctx, m); err != nil {
 		return r.tally, err
 	}
-	over := func(pass string, compare bool) error {
-		return m.eachPart(ctx, pass, &r.Options, func(ctx context.Context, p *part, hashes cluster.HashRange) error {
-			if r.crew != nil {
-				return r.delegate(ctx, p, hashes, compare)
+	// A token's request may have changed keys of any hash. Only the backup's own cluster has those of the other shards.
+	withTokens := func(o Options) *Options {
+		if total.Tokens > 0 && m.Cluster.ID != to.Spec().ID {
+			o.Hashes = nil
+		}
+		return &o
+	}
+	over := func(name string, what pass, o *Options) error {
+		return m.eachPart(ctx, name, o, func(ctx context.Context, p *part, hashes cluster.HashRange) error {
+			if what == tokensPass && p.Tokens == 0 {
+				return nil
+			} else if r.crew != nil {
+				return r.delegate(ctx, p, hashes, what)
 			}
-			return r.load(ctx, from, p, compare)
+			return r.load(ctx, from, p, what)
 		})
 	}
 	err := m.withReaders(ctx, from, to, o, func(o *Options) error {
 		r.Options = *o
-		if err := m.verify(ctx, from, o, r.hasty()); err != nil {
+		if err := m.verify(ctx, from, withTokens(*o), r.hasty()); err != nil {
 			return err
 		}
-		if err := r.begin(ctx, func() error { return over("compared", true) }); err != nil {
+		if err := r.begin(ctx, func() error { return over("compared", comparePass, o) }); err != nil {
 			return err
 		}
-		err := r.withTokens(ctx, func() error { return over("restored", false) })
+		var err error
+		r.refilled, err = r.findRecovered(ctx, func(hashes cluster.HashRange) bool { return r.refills(m, hashes) })
+		if err == nil && total.Tokens > 0 {
+			err = over("prepared", tokensPass, withTokens(*o))
+		}
+		if err == nil {
+			err = r.writeKeys(ctx, func() error { return over("restored", keysPass, o) })
+		}
 		if err == nil {
 			err = r.setEvents(ctx, m)
 		}
@@ -135,7 +148,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 // setEvents gives a new cluster the backup's notify-keyspace-events, unless it has been given its own.
 func (r *restore) setEvents(ctx context.Context, m *Manifest) error {
 	first := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.saved() })
-	if first < 0 || m.Shards[first].Events == 0 || r.existing != Refuse || r.to.Format() < cluster.Format6 {
+	if first < 0 || m.Shards[first].Events == 0 || r.existing != Refuse {
 		return nil
 	}
 	return r.do(ctx, func(k command.Keyspace) error {
@@ -157,8 +170,9 @@ type restore struct {
 	delegated, again bool
 	// allTokens means that the source has tokens, and all of it is wanted. foundEmpty means that admit has looked, and seen no key.
 	allTokens, foundEmpty bool
-	// doubtsTokens has the source's tokens put in doubt.
-	doubtsTokens bool
+	lease                 tenancy
+	// refilled has the recovered shards that get all their keys.
+	refilled recovered
 
 	note     note
 	renewals rate.Sometimes
@@ -206,13 +220,20 @@ func (r *restore) name(source string) {
 
 // takes reports whether an entry of a backup is to be written.
 func (r *restore) takes(e *command.Entry) bool {
-	switch {
-	case len(r.Hashes) > 0 && !r.Hashes.overlap(cluster.Point(e.Hash())):
-		return false
-	case e.Kind == command.TokenEntry:
-		return r.to.Format() >= cluster.Format6
+	if len(r.Hashes) > 0 && !r.Hashes.overlap(cluster.Point(e.Hash())) {
+		return e.Kind == command.TokenEntry
 	}
-	return e.Kind == command.ScriptEntry || r.matches(e.Name)
+	return !e.IsKey() || r.matches(e.Name)
+}
+
+// writeKeys takes a lease first, unless the job may turn out to add no key, and so to leave the cluster's tokens alone.
+func (r *restore) writeKeys(ctx context.Context, write func() error) error {
+	if r.existing != Keep || r.foundEmpty || r.resumed || r.crew != nil {
+		if _, err := r.takeLease(ctx, 0); err != nil && !errors.Is(err, errLapsed) {
+			return err
+		}
+	}
+	return write()
 }
 
 // do runs a step that is safe to repeat, until it gets an answer.
@@ -237,6 +258,10 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 	}
 	if err == nil || errors.Is(err, command.ErrFlushed) { // as a shard that is recreated seems to be
 		err = cmp.Or(r.checkRecoveries(ctx), err)
+	}
+	whole := err == nil && r.refusals == 0
+	if err = cmp.Or(err, r.endLease(ctx, whole)); err == nil && whole {
+		err = r.noteRefilled(ctx, r.refilled)
 	}
 	if err == nil {
 		err = r.release(ctx)
@@ -335,9 +360,12 @@ func (r *restore) send(ctx context.Context, s *stream, items []item) ([]item, er
 		}
 	}
 	var t command.Tally
-	err := r.do(ctx, func(k command.Keyspace) (err error) {
-		t, err = k.Restore(s.shard.HashRange, entriesOf(items), load)
-		return err
+	err := r.leased(ctx, func(lease uint64) error {
+		load.Lease = lease
+		return r.do(ctx, func(k command.Keyspace) (err error) {
+			t, err = k.Restore(s.shard.HashRange, entriesOf(items), load)
+			return err
+		})
 	})
 	switch _, refused := errors.AsType[resp.Error](err); {
 	case refused && len(items) == 1:
@@ -371,6 +399,7 @@ func (r *restore) loadScript(ctx context.Context, e *command.Entry) error {
 }
 
 // item is an entry with its place in the source: the part that it is in, and there its key's position, which is above zero.
+// A token has none, so it is sent by every run.
 type item struct {
 	command.Entry
 	part, position uint64

@@ -144,7 +144,42 @@ func (s series) owns(ctx context.Context, f folder) (bool, error) {
 	if label, err := s.readText(ctx, f, unprunedName); err != nil || label != "" {
 		return label == s.labelOf(f), err
 	}
-	return s.exists(ctx, f, unprunedName)
+	if found, err := s.exists(ctx, f, unprunedName); !found {
+		return false, err
+	}
+	return s.fitsItsNumber(ctx, f)
+}
+
+// fitsItsNumber stands in for a label. A backup claims the last whole one below it, so any
+// whole one between the two ran beside it. One that began only after its end shows that it has been moved.
+func (s series) fitsItsNumber(ctx context.Context, f folder) (bool, error) {
+	own, err := s.soundManifest(ctx, f)
+	if own == nil {
+		return true, err
+	}
+	claims, err := s.numbered(ctx, f, claimPrefix, "")
+	if err != nil {
+		return false, err
+	}
+	folders, err := s.folders(ctx)
+	for _, lower := range folders {
+		if lower.closed || lower.number >= f.number || lower.number <= slices.Max(append(claims, 0)) {
+			continue
+		}
+		if m, err := s.soundManifest(ctx, lower); err != nil || (m != nil && m.Started.After(own.Finished)) {
+			return false, err
+		}
+	}
+	return true, err
+}
+
+// soundManifest returns nil if a folder's is missing or damaged.
+func (s series) soundManifest(ctx context.Context, f folder) (*Manifest, error) {
+	m, err := s.readManifest(ctx, f, manifestName)
+	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	}
+	return nil, fmt.Errorf("%s: %w", f, err)
 }
 
 // survey returns the highest number in use, and those of up to so many of the series' last whole backups, the newest first.
@@ -219,11 +254,9 @@ func (o *Options) checkUnpruned(ctx context.Context, folder Storage) error {
 
 // basesIn returns each shard's files in one backup, as any other folder names them.
 func (s series) basesIn(ctx context.Context, number int, spec cluster.Spec) (map[cluster.ShardID][]Base, error) {
-	m, err := s.readManifest(ctx, s.folder(number), manifestName)
+	m, err := s.soundManifest(ctx, s.folder(number))
 	switch {
-	case errors.Is(err, ErrDamaged), errors.Is(err, fs.ErrNotExist): // as when it was pruned before it could be claimed
-		return nil, nil
-	case err != nil:
+	case m == nil: // as when it was pruned before it could be claimed
 		return nil, err
 	case m.Cluster != spec:
 		return nil, s.ofAnotherCluster()

@@ -82,6 +82,8 @@ type Copied struct {
 	Depth cluster.Depth `json:"depth,omitempty"`
 	// Recovery is that of its configuration.
 	Recovery cluster.ReplicaID `json:"recovery,omitempty"`
+	// Emptied means that a recovery had recreated the shard, and that its keys were neither restored nor given up.
+	Emptied bool `json:"emptied,omitempty"`
 	// Events is its notify-keyspace-events.
 	Events command.EventKinds `json:"events,omitempty"`
 	Contents
@@ -287,6 +289,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if err != nil {
 		return c, err
 	}
+	c.Emptied = from.state.Config.Recreated() && !command.IsRefilled(settled, span)
 	exporter := &command.Exporter{Rows: settled, Lead: at.Lead, Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))

@@ -34,7 +34,7 @@ type stream struct {
 
 // part parts the items that were sent earlier from the rest.
 func (s *stream) part(items []item) (sent, rest []item) {
-	at := slices.IndexFunc(items, func(it item) bool { return it.position > s.earlier.Position })
+	at := slices.IndexFunc(items, func(it item) bool { return it.position == 0 || it.position > s.earlier.Position })
 	if at < 0 {
 		at = len(items)
 	}

@@ -7,11 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
@@ -53,13 +57,7 @@ func TestAfterARestoreNoTokenVouchesForAChangeThatMayBeMissing(t *testing.T) {
 		"a later order was deleted":    {[]string{"set n 5", "once later incr n", "del n"}, Refuse, nil, "later", inDoubt},
 	} {
 		to, o := commandtest.NewCluster(7), testOptions
-		send := func(line string) string {
-			v, err := ask(t.Context(), to, cluster.Point(cluster.Hash([]byte("n"))), true, command.Words(strings.Fields(line)...))
-			if err != nil {
-				return err.Error()
-			}
-			return v.String()
-		}
+		send := func(line string) string { return answer(t, to, line) }
 		for _, line := range c.before {
 			send(line)
 		}
@@ -88,4 +86,120 @@ func TestOverwritingReachesEveryTokenOfALargeShard(t *testing.T) {
 	_, err := m.Restore(t.Context(), dir, to, Overwrite, testOptions)
 	must(t, err)
 	sendAll(command.ErrTokenInDoubt)
+}
+
+// answer sends a write on the key n, and returns its reply.
+func answer(t *testing.T, c Cluster, line string) string {
+	v, err := ask(t.Context(), c, cluster.Point(cluster.Hash([]byte("n"))), true, command.Words(strings.Fields(line)...))
+	if err != nil {
+		return err.Error()
+	}
+	return v.String()
+}
+
+// watched is a cluster as one job sees it. Each call first goes to a function, whose error keeps it from the cluster.
+func watched(c Cluster, before func(body string) error) Cluster {
+	front := commandtest.NewCluster(int(c.Spec().Shards))
+	front.Intercept = func(sent router.Call, _ func() router.Result) router.Result {
+		if err := before(string(sent.Body)); err != nil {
+			return router.Result{Err: err}
+		}
+		done := make(chan router.Result, 1)
+		sent.Done = func(r router.Result) { done <- r }
+		c.Submit(sent)
+		return <-done
+	}
+	return front
+}
+
+var justN = []command.Entry{{Kind: command.StringEntry, Name: []byte("n"), Values: command.Words("0")}}
+
+// Before each of a job's requests an order runs, and the job may be killed at any. So each time, every earlier order is sent again.
+func TestAtNoMomentOfAJobDoesATokenVouchForAChangeThatIsGone(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run := jobOf(justN)
+		for existing, order := range map[Existing]string{Overwrite: "set n 1", Keep: "del n"} {
+			to, orders, undone := commandtest.NewCluster(1), 0, 0
+			write(t, to, "set", "other", "1")
+			var mu sync.Mutex // for a renewal
+			must(t, run(t.Context(), watched(to, func(string) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if string(do(t, to, "get", "n").Text) == "0" {
+					undone = orders
+				}
+				for i := range undone {
+					if got := answer(t, to, fmt.Sprint("once o", i, " ", order)); got != string(command.ErrTokenInDoubt) {
+						t.Errorf("%s: order %d is undone, and its repeat got %s", existing, i, got)
+					}
+				}
+				answer(t, to, fmt.Sprint("once o", orders, " ", order))
+				orders++
+				return nil
+			}), existing, Options{}))
+			if first := answer(t, to, "once after incr n"); undone == 0 || answer(t, to, "once after incr n") != first {
+				t.Errorf("%s: %d orders were undone, and a later one should keep its reply", existing, undone)
+			}
+		}
+	})
+}
+
+func TestABackupsTokenGetsItsReplyOnlyWithItsKey(t *testing.T) {
+	dir := Dir(t.TempDir())
+	m := backUpOrder(t, dir)
+	for _, meanwhile := range []string{"get n", "set n 0 nx"} {
+		for killedAt, finished := 1, false; !finished; killedAt++ {
+			to := commandtest.NewCluster(1)
+			var calls atomic.Int64
+			_, err := m.Restore(t.Context(), dir, watched(to, func(string) error {
+				if calls.Add(1) >= int64(killedAt) {
+					return errors.ErrUnsupported
+				}
+				return nil
+			}), Refuse, Options{})
+			finished = err == nil
+			restored := answer(t, to, "exists n") == "1"
+			answer(t, to, meanwhile)
+			_, err = m.Restore(t.Context(), dir, to, Keep, Options{})
+			must(t, err)
+			got, held := answer(t, to, "once order incr n"), answer(t, to, "incrby n 0")
+			if doubted := got == string(command.ErrTokenInDoubt); (held != "1" && !doubted) || (held == "1" && !restored && got != "1") {
+				t.Errorf("killed at call %d, before %q: the repeat got %s, and the key has %s", killedAt, meanwhile, got, held)
+			}
+		}
+	}
+}
+
+func TestAJobThatOutsleepsItsLeaseDoubtsTheTokensOfThatTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, to := Dir(t.TempDir()), commandtest.NewCluster(3)
+		var asleep, slept atomic.Bool
+		_, err := writeEntries(t, dir, "b", justN).Restore(t.Context(), dir, watched(to, func(body string) error {
+			if asleep.Load() {
+				return errors.ErrUnsupported
+			} else if strings.Contains(body, "_restore") && !slept.Swap(true) {
+				asleep.Store(true)
+				defer asleep.Store(false)
+				time.Sleep(command.DoubtTerm)
+				if first, again := answer(t, to, "once o incr n"), answer(t, to, "once o incr n"); again != first {
+					t.Errorf("the doubt has outlasted its term: %s", again)
+				}
+			}
+			return nil
+		}), Overwrite, Options{})
+		must(t, err)
+		if got := answer(t, to, "once o incr n"); got != string(command.ErrTokenInDoubt) || answer(t, to, "incrby n 0") != "0" {
+			t.Errorf("the repeat got %s", got)
+		}
+	})
+}
+
+func TestNoJobWritesIntoAClusterThatCannotDoubtItsTokens(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		to := commandtest.NewCluster(1)
+		to.Shard(0).Format = cluster.Format6
+		if err := jobOf(justN)(t.Context(), to, Overwrite, Options{}); !errors.Is(err, errOldFormat) || countKeys(t, to) > 0 {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -40,7 +40,7 @@ func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionSte
 		}
 	}
 	if step.Last {
-		follower{v.x}.bequeath(rowHash(d.Middle))
+		marks{v.x}.bequeath(rowHash(d.Middle), pactName, leasesName, refilledName)
 		v.divideCounts()
 	}
 	v.x.Call = nil

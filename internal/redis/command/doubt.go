@@ -2,9 +2,11 @@ package command
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -24,23 +26,82 @@ func inDoubt(payload []byte) []byte {
 // Doubt puts a TokenEntry in doubt.
 func (e *Entry) Doubt() { e.Values = Args{inDoubt(e.Values[0])} }
 
-// DoubtTokens takes one step of putting a shard's tokens in doubt, within some rows.
+// withheld returns the start of a payload that is in doubt until a job vouches for it. The true one follows.
+func withheld(payload []byte, job uint64) []byte {
+	return binary.BigEndian.AppendUint64(inDoubt(payload), job)
+}
+
+func isInDoubt(record *head) bool { return bytes.HasPrefix(record.payload, inDoubt(record.payload)) }
+
+// shownPayload returns a token's, without what is withheld.
+func shownPayload(token *head) []byte {
+	if isInDoubt(token) {
+		return inDoubt(token.payload)
+	}
+	return token.payload
+}
+
+// doubtTokens puts those among a transaction's changes in doubt, if its shard does so with new ones.
+func (s *staged) doubtTokens(x *request) error {
+	for i := range s.changes {
+		c := &s.changes[i]
+		if h := parseHead(c.Key); !h.isToken() || c.Value == nil {
+			continue
+		}
+		if doubts, err := doubtsNewTokens(x); err != nil || !doubts {
+			return err
+		}
+		rec, _ := decodeRecord(c.Value)
+		value := codec.AppendBytes(codec.AppendUints(nil, uint64(rec.kind), rec.stamp, uint64(rec.expiry)), inDoubt(rec.payload))
+		s.effects.AddedBytes += int64(len(value) - len(c.Value))
+		c.Value = value
+	}
+	return nil
+}
+
+// DoubtTokens takes one step of putting a shard's tokens in doubt for good, within some rows. It spares what a job has withheld.
 // It returns where to go on, which is empty at the end. It needs cluster.Format7.
-func (k Keyspace) DoubtTokens(shard cluster.HashRange, within rows.Span) ([]byte, error) {
-	v, err := k.Ask(shard, true, Args{[]byte("_doubt"), within.Lo, within.Hi})
+func (k Keyspace) DoubtTokens(shard cluster.HashRange, within rows.Span, job uint64) ([]byte, error) {
+	return k.askTokens("_doubt", shard, within, job)
+}
+
+// VouchForTokens is like DoubtTokens, and gives those that a job has withheld their replies.
+func (k Keyspace) VouchForTokens(shard cluster.HashRange, within rows.Span, job uint64) ([]byte, error) {
+	return k.askTokens("_vouch", shard, within, job)
+}
+
+func (k Keyspace) askTokens(name string, shard cluster.HashRange, within rows.Span, job uint64) ([]byte, error) {
+	v, err := k.Ask(shard, true, Args{[]byte(name), within.Lo, within.Hi, codec.AppendUints(nil, job)})
 	return v.Text, err
 }
 
-// doubtStep is "_doubt from to".
+// doubtStep is "_doubt from to job".
 func doubtStep(x *request, args Args) error {
+	return rewriteTokens(x, args, func(payload []byte, job uint64) []byte {
+		if bytes.HasPrefix(payload, withheld(payload, job)) {
+			return payload
+		}
+		return inDoubt(payload)
+	})
+}
+
+// vouchStep is "_vouch from to job".
+func vouchStep(x *request, args Args) error {
+	return rewriteTokens(x, args, func(payload []byte, job uint64) []byte { return bytes.TrimPrefix(payload, withheld(payload, job)) })
+}
+
+func rewriteTokens(x *request, args Args, rewrite func(payload []byte, job uint64) []byte) error {
+	r := codec.NewReader(args[3])
+	job := r.Uint()
 	var tokens []head
 	next := x.walk(args[1], slices.MinFunc([][]byte{args[2], x.Span.Hi}, bytes.Compare), stepKeys, func(h *head) {
 		if !h.isToken() || !h.exists() {
 			return
 		}
-		token := h.detach()
-		if token.payload = inDoubt(h.payload); !bytes.Equal(token.payload, h.payload) {
-			tokens = append(tokens, token)
+		if payload := rewrite(h.payload, job); !bytes.Equal(payload, h.payload) {
+			token := h.detach()
+			token.payload = bytes.Clone(payload)
+			tokens, x.work = append(tokens, token), x.work+len(payload)/workBytes
 		}
 	})
 	for i := range tokens {

@@ -131,6 +131,9 @@ func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
 	case h.kind == absent:
 		return nil
 	case h.kind == stringKind:
+		if ifString == TokenEntry {
+			h.payload = shownPayload(h)
+		}
 		return e.Emit(&Entry{Kind: ifString, DB: h.db, Name: h.name, Expiry: shifted(h.expiry, e.Lead), Values: [][]byte{h.payload}, Total: 1})
 	}
 	h.name, h.payload = bytes.Clone(h.name), bytes.Clone(h.payload)

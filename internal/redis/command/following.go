@@ -205,15 +205,6 @@ func (f follower) store(h *head, payload []byte) {
 	f.x.save(h)
 }
 
-// bequeath copies the pact to the first hash of a shard's upper half.
-func (f follower) bequeath(first uint64) {
-	own, heir := head{hash: rowHash(f.x.Span.Lo), name: pactName}, head{hash: first, name: pactName}
-	if f.x.read(&own) == nil && own.exists() && f.x.read(&heir) == nil {
-		heir.record = own.record
-		f.x.putHead(&heir)
-	}
-}
-
 // enterPact is "_pact pact".
 func enterPact(x *request, args Args) error {
 	h, err := marks{x}.row(pactName)

@@ -41,6 +41,8 @@ type Load struct {
 	// Mark, unless it is zero, is stored for the Stream along with the keys. They are not written if the Stream has got so far already.
 	Stream Stream
 	Mark   Mark
+	// Lease is the ID of the run's. Release 0.8 has none.
+	Lease uint64
 }
 
 func (l *Load) encode() []byte {
@@ -51,7 +53,7 @@ func (l *Load) encode() []byte {
 	if l.Run == 0 {
 		return word
 	}
-	return codec.AppendUints(append(word, ' '), l.Run, l.Stream.Job, l.Stream.Part, l.Mark.Position, l.Mark.Refused)
+	return codec.AppendUints(append(word, ' '), l.Run, l.Stream.Job, l.Stream.Part, l.Mark.Position, l.Mark.Refused, l.Lease)
 }
 
 func decodeLoad(b []byte) (l Load, err error) {
@@ -61,6 +63,9 @@ func decodeLoad(b []byte) (l Load, err error) {
 	}
 	r := codec.NewReader(rest)
 	l.Run, l.Stream, l.Mark = r.Uint(), Stream{r.Uint(), r.Uint()}, Mark{r.Uint(), r.Uint()}
+	if r.More() {
+		l.Lease = r.Uint()
+	}
 	return l, malformedIf(r.Err())
 }
 
@@ -77,6 +82,17 @@ type marks struct{ x *request }
 
 func (m marks) row(name []byte) (head, error) {
 	return m.x.loadHead(head{hash: rowHash(m.x.Span.Lo), class: stagedRows, name: name})
+}
+
+// bequeath copies some of them to the first hash of the shard's upper half.
+func (m marks) bequeath(first uint64, names ...[]byte) {
+	for _, name := range names {
+		own, heir := head{hash: rowHash(m.x.Span.Lo), name: name}, head{hash: first, name: name}
+		if m.x.read(&own) == nil && own.exists() && m.x.read(&heir) == nil {
+			heir.record = own.record
+			m.x.putHead(&heir)
+		}
+	}
 }
 
 // receipt loads the row which says that the write with some stamp was a stream's.

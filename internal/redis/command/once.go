@@ -201,10 +201,16 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	expiry, _ := x.expiryOf(o.life, o.unit) // by the time of the record's shard
 	digest, start := digestOf(x.db, transaction, commands), len(x.out)
 	if h.exists() {
-		if err := replay(x, h.payload, digest); err != nil || !transaction {
+		if err := replay(x, shownPayload(&h), digest); err != nil || !transaction {
 			return err
 		}
 		return o.restorePlace(x, &h, x.out[start:])
+	}
+	doubts := false
+	if x.image() == nil { // or else its shard decides, when it stages the record
+		if doubts, err = doubtsNewTokens(x); err != nil {
+			return err
+		}
 	}
 	record, err := run()
 	if err != nil || !record {
@@ -215,6 +221,9 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 		return err
 	}
 	h.kind, h.expiry, h.payload = stringKind, expiry, slices.Concat(digest, []byte{byte(x.proto)}, x.out[start:])
+	if doubts {
+		h.payload = inDoubt(h.payload)
+	}
 	if x.save(&h); transaction {
 		err = o.recordPlace(x, &h, x.out[start:])
 	}
@@ -321,14 +330,18 @@ func tokenEntryName(h *head) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, h.hash), h.name[1:]...)
 }
 
-// restoreToken writes a TokenEntry, unless the token has been used since.
-func restoreToken(x *request, e *Entry) error {
+// restoreToken writes a TokenEntry, unless the token has been used since. Under a lease it withholds the reply.
+// It takes over a token that an unfinished job has withheld.
+func restoreToken(x *request, e *Entry, how *Load) error {
 	if x.Format < cluster.Format6 {
 		return ErrNoTokens
 	}
 	h, err := x.loadHead(tokenHead(e.Name[hashLen:], e.Hash()))
-	if err == nil && !h.exists() && !x.expired(e.Expiry) {
+	if free := !h.exists() || len(shownPayload(&h)) < len(h.payload); err == nil && free && !x.expired(e.Expiry) {
 		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
+		if how.Lease != 0 {
+			h.payload = append(withheld(h.payload, how.Stream.Job), h.payload...)
+		}
 		x.save(&h)
 	}
 	return err

@@ -235,7 +235,7 @@ func TestTheRepeatOfATransactionInDoubtSaysSo(t *testing.T) {
 	for _, doubted := range []rows.Span{cluster.AllHashes.Span(), {Lo: place, Hi: append(slices.Clone(place), 0)}} {
 		s := newShard(t)
 		s.expect("*[+OK 1 +OK]", order...)
-		if _, err := s.keyspace().DoubtTokens(cluster.AllHashes, doubted); err != nil {
+		if _, err := s.keyspace().DoubtTokens(cluster.AllHashes, doubted, 1); err != nil {
 			t.Fatal(err)
 		}
 		s.expect("-"+string(command.ErrTokenInDoubt), order...)

@@ -54,8 +54,6 @@ func (o *Once) recordPlace(x *request, token *head, reply []byte) error {
 	return err
 }
 
-func isInDoubt(record *head) bool { return bytes.Equal(record.payload, inDoubt(record.payload)) }
-
 // restorePlace moves the OK in a recorded reply to where this request has its ONCE.
 func (o *Once) restorePlace(x *request, token *head, reply []byte) error {
 	if isInDoubt(token) {

@@ -58,7 +58,7 @@ func (t *Tally) Add(other Tally) {
 // A key's entries must come in order, in any number of calls, and may be of any size.
 // The key is built out of sight, and appears whole with its last entry.
 func (k Keyspace) Restore(shard cluster.HashRange, entries []Entry, how Load) (t Tally, err error) {
-	unmarked := Load{Overwrite: how.Overwrite, Run: how.Run} // for all requests but the last
+	unmarked := Load{Overwrite: how.Overwrite, Run: how.Run, Stream: how.Stream, Lease: how.Lease} // for all requests but the last
 	request, weight := Args{[]byte("_restore"), unmarked.encode()}, 0
 	send := func() error {
 		v, err := k.Ask(shard, true, request)
@@ -97,6 +97,9 @@ func restoreStep(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
+	if how.Run != 0 && how.Lease == 0 && x.Format >= cluster.Format7 {
+		return errOldRestore
+	}
 	isNew, err := marks{x}.advance(&how)
 	if err != nil {
 		return err
@@ -112,6 +115,9 @@ func restoreStep(x *request, args Args) error {
 		} else if err := r.apply(&e); err != nil {
 			return err
 		}
+	}
+	if err := settleLoad(x, &how, isNew && r.Written > 0, r.Kept > 0); err != nil {
+		return err
 	}
 	x.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(x.out, 3), r.Written), r.Kept)
 	return x.integer(r.Expired)
@@ -129,7 +135,7 @@ func (r *restorer) apply(e *Entry) error {
 	case len(e.Name) > MaxKeyBytes:
 		return errKeySize
 	case e.Kind == TokenEntry:
-		return restoreToken(x, e)
+		return restoreToken(x, e, &r.Load)
 	case slices.ContainsFunc(e.Values, func(v []byte) bool { return len(v) > MaxValueBytes }):
 		return errValueSize
 	case e.Offset > 0 || e.More:

@@ -140,6 +140,9 @@ func (x *request) stage(args Args) error {
 	}
 	told := codec.NewReader(args[2])
 	x.Clock.Pass(eval.Micros(told.Uint()))
+	if err := s.doubtTokens(x); err != nil {
+		return err
+	}
 	s.restamp(x)
 	if x.sharing.staged, err = s.encode(); err != nil {
 		return err

@@ -1,0 +1,167 @@
+package command
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// A restore may be killed after any write, so no token may vouch for a key while it can still write one. It first takes a
+// lease in every shard. A shard takes its keys only during the lease, and until well after that records each new token in doubt.
+//
+// A token's keys may be in other shards, so the doubt in each must outlast the lease in all. Leases are renewed in rounds,
+// each of which begins after the last has reached every shard, and a lease that has lapsed is not renewed. So no shard's last
+// renewal is over two terms later than another's, and its lease ends within a third. No clocks need agree.
+const (
+	// LeaseTerm is how long a lease lasts after it is taken or renewed.
+	LeaseTerm = time.Minute
+	// DoubtTerm is how long new tokens are in doubt after that moment.
+	DoubtTerm = 4 * LeaseTerm
+
+	// ErrNoLease refuses a write or a renewal. The restore must take a new lease.
+	ErrNoLease    resp.Error = "ERR the restore has no lease on this shard"
+	errOldRestore resp.Error = "ERR this program is too old to restore or import into this cluster: use the release that the nodes run"
+)
+
+var leasesName = []byte{ofNote, 'l'}
+
+// Lease is one run's right to write keys.
+type Lease struct {
+	// ID is not zero. Job is that of the run's streams.
+	ID, Job uint64
+}
+
+// LeaseStep is one round of a lease.
+type LeaseStep uint8
+
+// The steps, in their order.
+const (
+	// TakeAlone is Take for a job that has found the cluster empty, and has written its tokens.
+	// It ends all other leases, so no other job writes without having put those in doubt.
+	TakeAlone LeaseStep = iota
+	Take
+	Renew
+	// End refuses the run's later writes, and Lift then ends the doubt.
+	End
+	Lift
+)
+
+// StepLease takes a step in one shard, and is safe to repeat. It needs cluster.Format7.
+// It reports whether the job is alone: it took its first lease so, and has found none of its keys there already.
+func (k Keyspace) StepLease(shard cluster.HashRange, l Lease, step LeaseStep) (alone bool, err error) {
+	v, err := k.Ask(shard, true, Args{[]byte("_lease"), codec.AppendUints(nil, l.ID, l.Job, uint64(step))})
+	return v.Int == 1, err
+}
+
+type heldLease struct {
+	Lease
+	// writesUntil is zero after End.
+	writesUntil, doubtsUntil cluster.Millis
+}
+
+// leases is a request's copy of its shard's row of them.
+type leases struct {
+	x    *request
+	row  head
+	held []heldLease
+	// alone is a job, or zero.
+	alone uint64
+}
+
+func loadLeases(x *request) (l leases, err error) {
+	l.x = x
+	if l.row, err = (marks{x}).row(leasesName); err != nil || !l.row.exists() {
+		return l, err
+	}
+	r := codec.NewReader(l.row.payload)
+	for l.alone = r.Uint(); r.More(); {
+		if h := (heldLease{Lease{r.Uint(), r.Uint()}, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}); !x.expired(h.doubtsUntil) {
+			l.held = append(l.held, h)
+		}
+	}
+	return l, malformedIf(r.Err())
+}
+
+func (l *leases) store() {
+	l.row.kind, l.row.payload = stringKind, codec.AppendUints(nil, l.alone)
+	for _, h := range l.held {
+		l.row.payload = codec.AppendUints(l.row.payload, h.ID, h.Job, uint64(h.writesUntil), uint64(h.doubtsUntil))
+	}
+	if l.alone == 0 && len(l.held) == 0 {
+		l.x.saveUntil(&l.row, 0)
+	} else {
+		l.x.saveUntil(&l.row, l.x.Now.Add(markLife))
+	}
+}
+
+func (l *leases) mayWrite(h heldLease) bool { return h.writesUntil != 0 && !l.x.expired(h.writesUntil) }
+
+// admit fails unless a lease is in force.
+func (l *leases) admit(id uint64) error {
+	if !slices.ContainsFunc(l.held, func(h heldLease) bool { return h.ID == id && l.mayWrite(h) }) {
+		return ErrNoLease
+	}
+	return nil
+}
+
+// settleLoad ends a request of a restore, which has written something or not, and has kept a key or not.
+func settleLoad(x *request, how *Load, wrote, kept bool) error {
+	l, err := loadLeases(x)
+	if err == nil && wrote && how.Lease != 0 {
+		err = l.admit(how.Lease)
+	}
+	if err == nil && kept && l.alone != 0 && l.alone == how.Stream.Job {
+		l.alone = 0
+		l.store()
+	}
+	return err
+}
+
+// doubtsNewTokens reports whether some restore may still write a key, in this shard or another.
+func doubtsNewTokens(x *request) (bool, error) {
+	l, err := loadLeases(x)
+	return len(l.held) > 0, err
+}
+
+// stepLease is "_lease step".
+func stepLease(x *request, args Args) error {
+	r := codec.NewReader(args[1])
+	asked, step := Lease{r.Uint(), r.Uint()}, r.Uint()
+	if r.Err() != nil || asked.ID == 0 || step > uint64(Lift) {
+		return errMalformed
+	}
+	l, err := loadLeases(x)
+	if err == nil {
+		err = l.step(asked, LeaseStep(step))
+	}
+	if err != nil {
+		return err
+	}
+	l.store()
+	return x.integer(int64(codec.Flag(l.alone == asked.Job)))
+}
+
+func (l *leases) step(asked Lease, step LeaseStep) error {
+	next := heldLease{asked, l.x.Now.Add(LeaseTerm), l.x.Now.Add(DoubtTerm)}
+	switch step {
+	case TakeAlone:
+		l.alone = asked.Job
+		for i := range l.held {
+			l.held[i].writesUntil = 0
+		}
+	case Renew:
+		if err := l.admit(asked.ID); err != nil {
+			return err
+		}
+	case End:
+		next.writesUntil = 0
+	case Take, Lift:
+	}
+	if l.held = slices.DeleteFunc(l.held, func(h heldLease) bool { return h.ID == asked.ID }); step != Lift {
+		l.held = append(l.held, next)
+	}
+	return nil
+}

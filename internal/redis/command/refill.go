@@ -1,0 +1,36 @@
+package command
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
+)
+
+// A shard that was recreated has no row at all. It gets this one once its keys have been restored, or given up.
+var refilledName = []byte{ofNote, 'r'}
+
+// NoteRefilled writes that row, unless the shard's last recovery is another. It needs cluster.Format7.
+func (k Keyspace) NoteRefilled(shard cluster.HashRange, recovery cluster.ReplicaID) error {
+	_, err := k.Ask(shard, true, Args{[]byte("_refilled"), codec.AppendUints(nil, uint64(recovery))})
+	return err
+}
+
+// noteRefilled is "_refilled recovery".
+func noteRefilled(x *request, args Args) error {
+	h, err := marks{x}.row(refilledName)
+	if err != nil {
+		return err
+	}
+	if r := codec.NewReader(args[1]); cluster.ReplicaID(r.Uint()) == x.Recovery && !h.exists() {
+		h.kind = stringKind
+		x.save(&h)
+	}
+	return x.ok()
+}
+
+// IsRefilled reports whether a copy of a shard has it.
+func IsRefilled(copied rows.Reader, span rows.Span) bool {
+	h := head{hash: rowHash(span.Lo), class: stagedRows, name: refilledName}
+	_, found := copied.Get(h.appendKey(nil))
+	return found
+}
