@@ -14,7 +14,7 @@ KEYS = [f"key{i}" for i in range(32)]
 def story():
     fleet = Fleet(memory_mb=128)
     fleet.spot(range(1, 11), pools=5)
-    fleet.found(4, "--cells", 2)
+    fleet.found(4, "--cells", 2, "--cell-machines", 0)  # or the other cell would rescue the shards
     client = fleet.gateway()
     cells = [[m["name"] for m in fleet.status()["machines"] if m["cell"] == cell] for cell in (0, 1)]
 
