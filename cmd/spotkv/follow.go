@@ -31,6 +31,7 @@ type followFlags struct {
 	Compare            bool     `xor:"step" help:"Beside a running follower: compare every key of both sides."`
 	CutOver            bool     `xor:"step" help:"Beside a running follower: stop the source's writes, compare every key, and open the cluster."`
 	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only compare every key and open the cluster."`
+	Retired            []string `placeholder:"HOST:PORT" help:"With --cut-over: nothing will start these servers of the source again, and any that does not answer is off."`
 	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`
 	SourcePasswordFile string   `placeholder:"FILE" help:"The source's password, unless it is in SPOTKV_SOURCE_PASSWORD."`
 	SourceCA           string   `name:"source-ca" placeholder:"FILE" help:"The PEM certificates to trust for the source, in place of the system's."`
@@ -56,6 +57,7 @@ func (f *followFlags) source() (s follow.Source, err error) {
 		}
 		s.TLS.Certificates = []tls.Certificate{pair}
 	}
+	s.Retired = f.Retired
 	s.Password, err = credentials.First(f.SourcePasswordFile, sourcePasswordVariable)
 	return s, err
 }
@@ -66,8 +68,8 @@ func (c *importCommand) checkLive() error {
 		return errors.New("a follow copies all of a server into an empty cluster, and takes no file, --match, --skip-unsupported, --partial, --keys, --count-expired, --verify-only, --existing or --rate-mb")
 	case len(c.Follow) == 0 && !c.Abandon:
 		return errors.New("--follow must name the source")
-	case c.WritesStopped && !c.CutOver:
-		return errors.New("--writes-stopped goes with --cut-over")
+	case (c.WritesStopped || len(c.Retired) > 0) && !c.CutOver:
+		return errors.New("--writes-stopped and --retired go with --cut-over")
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err := errors.Join(c.loadFlags.check(), c.transferFlags.check()); err != nil {
 		return err
 	}
-	if len(c.Follow) > 0 || c.Events || c.CountedAsReplica || c.Compare || c.CutOver || c.WritesStopped || c.Abandon {
+	if len(c.Follow)+len(c.Retired) > 0 || c.Events || c.CountedAsReplica || c.Compare || c.CutOver || c.WritesStopped || c.Abandon {
 		return c.runLive(ctx)
 	} else if len(c.From) == 0 {
 		return errors.New("--from or --follow is required")

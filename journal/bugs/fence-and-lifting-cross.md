@@ -13,12 +13,12 @@ A fence that was lifted and raised between two runs hid writes. A restart opened
 - It lifts on a spare connection that it named before. That needs no word from the cluster, so the source reopens even if the cluster is gone.
 - The fence is the old setting plus 999, and the record lists the servers. So any run can lift it.
 - The decision records each master's process and count of changes. A rerun that finds others compares every key again.
-- `CONFIG REWRITE` makes the fence outlast a restart.
+- `CONFIG REWRITE` makes the fence, and its lifting, outlast a restart. It is tried before writes stop, and must succeed before the decision. A server that cannot save stops the cut-over, until the operator names it in `--retired`.
 
 **What else was weighed.** Ordering at the source alone needs no new format. But a loser could then spoil a winner's decision, after which the follower cannot go on.
 
 **Cost.** A cut-over needs format 7 and the right to `CLIENT`, and rewrites the source's files of settings.
 
-**Still so.** A server without such a file, or whose file is made anew at each start, takes writes after a restart. Redis keeps the setting nowhere else. The cut-over names those that refuse the rewrite.
+**Still so.** A server whose file is made anew at each start takes writes after a restart. It accepts the rewrite, and Redis keeps nothing that refuses writes among its data, so no command can tell or prevent that.
 
-**Tests.** `cutover_test.go`, on real servers behind a proxy that holds one packet, with two planted bugs.
+**Tests.** `cutover_test.go`, on real servers behind a proxy that holds one packet, with two planted bugs. `TestAPausedCutOverIsOvertaken` runs a second cut-over before each write of a first, and found nothing. `TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart` shows what is left.

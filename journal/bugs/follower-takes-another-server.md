@@ -11,7 +11,8 @@ One is accepted if it shares the history, or if the name and the last master bot
 
 **What else was weighed.** Storing a cluster's node ids: they outlast `CLUSTER RESET`, and plain servers have none. Requiring a successor to have every write that the cluster has: most real failovers under load fail that.
 
-**What cannot be told.** A replica that is detached while no follower runs, beside a master that then stays unreachable through the cut-over, looks exactly like a failover.
+A replica that is detached while no follower runs, beside a master that cannot be reached, looks exactly like a failover. So a follower that starts takes a former replica only if it is named, or its old master or cluster points to it.
+And a cut-over refuses while any former master is silent, until the operator names it in `--retired`.
 
 **Cost.** If a replica leaves a live master, and that master goes without pointing to it, the operator must name the new one. A former replica that is now a master for another use bars the cut-over until it stops, or the follower starts `--afresh`.
 

@@ -52,7 +52,8 @@ def lossy_failover():
     follower.start().expect_end(1, "nothing shows that")
     follower = Follower(fleet, "--follow", new.url).start()
     follower.catch_up()
-    follower.cut_over()
+    expect("--retired" in (done := follower.beside("--cut-over")).stderr, f"a cut-over beside a silent old master says {done.stdout}")
+    follower.cut_over("--retired", f"127.0.0.1:{old.port}")
     writer.stop()
     return f"{expect_same(fleet, [new])} keys match"
 

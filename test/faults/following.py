@@ -21,7 +21,9 @@ class Server:
     def __init__(self, fleet, *flags, folder=None):
         self.port, self.dir = free_port(), folder or tempfile.mkdtemp(dir=fleet.dir)
         self.url, self.ask = f"redis://127.0.0.1:{self.port}", Client(self.port, timeout=60, patient=True)
-        words = [PROGRAM, "--bind", "127.0.0.1", "--port", self.port, "--save", "", "--enable-debug-command", "yes", "--logfile", "log",
+        with open(os.path.join(self.dir, "conf"), "a"):
+            pass
+        words = [PROGRAM, "conf", "--bind", "127.0.0.1", "--port", self.port, "--save", "", "--enable-debug-command", "yes", "--logfile", "log",
                  "--repl-diskless-sync-delay", 0, "--repl-backlog-size", "400mb", *flags]
         self.process = subprocess.Popen(list(map(str, words)), cwd=self.dir)
         self.process.ends_by = signal.SIGKILL

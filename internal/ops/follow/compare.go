@@ -336,15 +336,23 @@ func (c *comparison) all(ctx context.Context) error {
 	return c.sift(ctx)
 }
 
-// findExtras sends the cluster's keys that the source lacks. It has connections of its own, which end with ctx.
-func (c *comparison) findExtras(ctx context.Context, extras chan<- key) error {
-	var masters []*conn
+// dialMasters returns a new connection for each part. They end with ctx.
+func (c *comparison) dialMasters(ctx context.Context) (masters []*conn, err error) {
 	for _, addr := range c.Masters {
 		master, err := c.from.dial(ctx, addr)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		masters = append(masters, master)
+	}
+	return masters, nil
+}
+
+// findExtras sends the cluster's keys that the source lacks. It has connections of its own, which end with ctx.
+func (c *comparison) findExtras(ctx context.Context, extras chan<- key) error {
+	masters, err := c.dialMasters(ctx)
+	if err != nil {
+		return err
 	}
 	return c.to.scan(ctx, func(keys []key) error {
 		var found []key

@@ -34,6 +34,8 @@ type Source struct {
 	User, Password string
 	// TLS is nil for plain connections. Its ServerName is expected of servers that are known only by number.
 	TLS *tls.Config
+	// Retired is the operator's word that these servers will not be started again, and that any of them which does not answer is off.
+	Retired []string
 }
 
 // ParseSource reads URLs of the form redis[s]://[USER@]HOST[:PORT]. Its errors never quote one.

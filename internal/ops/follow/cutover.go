@@ -25,7 +25,7 @@ type Outcome struct {
 	Resumed bool
 	// Stopped is how long this run kept both sides from taking writes.
 	Stopped time.Duration
-	// Fenced servers refuse writes. The Fleeting ones among them do so only until they restart.
+	// Fenced servers refuse writes. The Fleeting ones among them, which are retired, do so only until they restart.
 	Fenced, Fleeting []string
 }
 
@@ -65,6 +65,8 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	c, err := newComparison(session, k.from, k.turn.to)
 	if err != nil {
 		return o, err
+	} else if err := c.checkFormerMasters(); err != nil {
+		return o, err
 	}
 	switch o.Resumed = c.frozen(); {
 	case o.Resumed:
@@ -73,6 +75,9 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 		err = k.verifyStopped(session, c)
 	default:
 		err = k.stopAndVerify(session, c, hangUp)
+	}
+	if err == nil {
+		o.Fleeting, err = k.from.persist(session, k.turn.Fenced)
 	}
 	if err = cmp.Or(context.Cause(session), err); err == nil && !o.Resumed {
 		k.deciding = true
@@ -83,7 +88,7 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	} else if err := k.checkPlan(ctx); err != nil {
 		return o, err
 	}
-	o.Verdict, o.Fenced, o.Fleeting = c.Verdict, k.turn.Fenced, k.persist(ctx)
+	o.Verdict, o.Fenced = c.Verdict, k.turn.Fenced
 	if err = k.turn.to.open(ctx, c.pact); !k.stoppedAt.IsZero() {
 		o.Stopped = time.Since(k.stoppedAt)
 	}
@@ -103,7 +108,7 @@ func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
 // stopAndVerify returns nil if the source is fenced, and equal to the cluster.
 func (k *cutter) stopAndVerify(ctx context.Context, c *comparison, hangUp func(error)) error {
 	if len(k.turn.Fenced) == 0 { // what can fail while writes go on had better do so
-		if _, err := k.survey(ctx, c.families); err != nil {
+		if err := k.probe(ctx, c.families); err != nil {
 			return err
 		} else if err := inTurn(ctx, c.rehearse, c.locate, k.turn.read); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -313,23 +314,103 @@ func TestNoCutOverBesideAMigrationOfWholeSlots(t *testing.T) {
 	}
 }
 
-func TestOpenBugASourceWithoutAFileOfSettingsTakesWritesAfterARestart(t *testing.T) {
+func TestASourceThatWouldForgetItsFenceMustBeRetired(t *testing.T) {
 	t.Parallel()
 	b, source := newBench(t, 1), startValkey(t)
 	source.kill()
 	source.args = []string{rdbtest.Valkey, "--bind", source.host, "--port", livePort, "--protected-mode", "no", "--repl-diskless-sync-delay", "0"}
 	source.start()
 	b.follow(named(source))
-	o, err := CutOver(t.Context(), named(source), b.Target, false)
-	if must(t, err); len(o.Fleeting) != 1 {
-		t.Fatalf("got %v, want the source to be named", o.Fleeting)
-	}
+	wantError(t, b.onceFenced(source, func() error { return errKilled }).cutOver(named(source), false), "--retired "+source.addr)
+	source.want("set cart 1", "OK")
+	b.want("set cart 2", "-READONLY")
+	must(t, b.cutOver(retiring(named(source), source), false))
+	source.want("set cart 3", "NOREPLICAS")
+}
+
+func retiring(from Source, servers ...*live) Source {
+	from.Retired = named(servers...).Addrs
+	return from
+}
+
+func TestAFenceIsSavedBeforeTheDecision(t *testing.T) {
+	b, _, source := followedServer(t)
+	wantError(t, b.onceFenced(source, func() error { _, err := source.try("acl setuser default -config|rewrite"); return err }).cutOver(named(source), false), "--retired")
+	source.want("set cart 2", "OK")
+	b.want("set cart 3", "-READONLY")
+}
+
+func TestALiftedFenceStaysDownAfterARestart(t *testing.T) {
+	b, _, source := followedServer(t)
+	wantError(t, b.onceFenced(source, func() error { _, err := source.try("config rewrite"); return errors.Join(err, errKilled) }).cutOver(named(source), false), "killed")
 	source.kill()
 	source.start()
-	if _, err := source.try("set late 1"); err == nil {
-		t.Skip("expected to fail: both sides take writes (journal/bugs/fence-and-lifting-cross.md)")
+	source.want("set cart 2", "OK")
+}
+
+// One run stands still before each of its writes in turn, while another goes from beginning to end.
+func TestAPausedCutOverIsOvertaken(t *testing.T) {
+	for pauseAt := range int32(8) {
+		for _, otherFails := range []bool{false, true} {
+			t.Run(fmt.Sprint(pauseAt, otherFails), func(t *testing.T) {
+				b, _, source := followedServer(t)
+				source.do("xadd jobs 1-1 n 1", "xgroup create jobs g 0", "xreadgroup group g ann streams jobs >", "xreadgroup group g ann streams jobs 0")
+				other := b
+				if otherFails {
+					other = b.tapping(func(call router.Call) (err error) {
+						if bytes.Contains(call.Body, []byte("_wipe")) { // so it has the turn
+							err = errKilled
+						}
+						return err
+					})
+				}
+				var writes atomic.Int32
+				var second error
+				first := b.tapping(func(call router.Call) error {
+					if call.Write && writes.Add(1) == pauseAt+1 {
+						second = other.cutOver(named(source), false)
+					}
+					return nil
+				}).cutOver(named(source), false)
+				if writes.Load() <= pauseAt || (second != nil && !otherFails) {
+					t.Fatalf("after %d writes, got %v and %v", writes.Load(), first, second)
+				} else if first != nil && second != nil {
+					source.want("incr cart", "2")
+					b.want("incr cart", "-READONLY")
+					return
+				}
+				source.want("incr cart", "NOREPLICAS")
+				b.want("incr cart", ":2")
+				b.want("xdel jobs 1-1", ":1")
+			})
+		}
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+func TestANewCopyErasesAndRepeatsNoWriteOfTheFollower(t *testing.T) {
+	for _, write := range []string{"xadd jobs 2-1 n 2", "del jobs"} {
+		t.Run(write, func(t *testing.T) {
+			b, r, source := followedServer(t)
+			source.do("xadd jobs 1-1 n 1", "xgroup create jobs g 0", "xreadgroup group g ann streams jobs >", "xreadgroup group g ann streams jobs 0")
+			held, release := make(chan struct{}), make(chan struct{})
+			hold, ended := sync.OnceFunc(func() { close(held); <-release }), make(chan error, 1)
+			go func() {
+				ended <- b.tapping(func(call router.Call) error {
+					if bytes.Contains(call.Body, []byte("_follow")) {
+						hold()
+					}
+					return nil
+				}).cutOver(named(source), true)
+			}()
+			<-held
+			source.do(write, "set {jobs}later 1")
+			r.awaitKey("{jobs}later")
+			close(release)
+			wantError(t, <-ended, "still takes writes")
+			b.want("xlen jobs", ":"+strings.Trim(source.do("xlen jobs"), ":"))
+			must(t, b.cutOver(named(source), true))
+		})
+	}
 }
 
 func TestAKeyThatOnlyTheClusterHasStopsACutOver(t *testing.T) {
@@ -394,4 +475,18 @@ func TestALargeKeyThatDiffersInOneValueStopsACutOver(t *testing.T) {
 	source.do("eval redis.set_repl(redis.REPL_NONE);return(redis.call('lset','big',7,'x')) 0")
 	wantError(t, b.cutOver(named(source), false), `differ in "big"`)
 	source.want("set cart 2", "OK")
+}
+
+func TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
+	b, _, source := followedServer(t)
+	path := filepath.Join(source.dir, "conf")
+	settings, err := os.ReadFile(path)
+	must(t, errors.Join(err, b.cutOver(named(source), false)))
+	source.kill()
+	must(t, os.WriteFile(path, settings, 0o600))
+	source.start()
+	if _, err := source.try("set late 1"); err == nil {
+		t.Skip("expected to fail: both sides take writes (journal/bugs/fence-and-lifting-cross.md)")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
 }

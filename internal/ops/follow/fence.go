@@ -64,12 +64,17 @@ func (f *fence) setFence(c *conn, before uint64, up bool) error {
 		return err
 	}
 	value, fenced, err := c.guard()
-	if err != nil || fenced == up {
-		return err
-	} else if up {
+	if up {
 		value += fenceHeight
 	}
-	_, err = c.do("CONFIG", "SET", fenceSetting, strconv.FormatInt(value, 10))
+	if err == nil && fenced != up {
+		_, err = c.do("CONFIG", "SET", fenceSetting, strconv.FormatInt(value, 10))
+	}
+	if err == nil && !up { // this run or another may have saved the fence. A server that refuses could not
+		if _, err := c.do("CONFIG", "REWRITE"); errors.Is(err, errLink) {
+			return err
+		}
+	}
 	return err
 }
 
@@ -155,6 +160,20 @@ func (c *conn) checkFenceable() error {
 	return err
 }
 
+// probe returns an error if a lasting fence could not be raised.
+func (f *fence) probe(ctx context.Context, families []*family) error {
+	servers, err := f.survey(ctx, families)
+	if err != nil {
+		return err
+	}
+	var addrs []string
+	for _, s := range servers {
+		addrs = append(addrs, s.addr)
+	}
+	_, err = f.from.persist(ctx, addrs)
+	return err
+}
+
 // enlist takes the turn, and records the servers before any is changed.
 func (f *fence) enlist(ctx context.Context, families []*family) error {
 	servers, err := f.survey(ctx, families)
@@ -191,24 +210,6 @@ func (f *fence) check(ctx context.Context, families []*family) error {
 		}
 	}
 	return err
-}
-
-// persist has the servers save the fence in their files of settings, and returns those that have not.
-func (f *fence) persist(ctx context.Context) (fleeting []string) {
-	ctx, cancel := context.WithTimeout(ctx, longestWait)
-	defer cancel()
-	for i, err := range atOnce(f.turn.Fenced, func(addr string) error {
-		c, err := f.from.dial(ctx, addr)
-		if err == nil {
-			_, err = c.do("CONFIG", "REWRITE")
-		}
-		return err
-	}) {
-		if err != nil {
-			fleeting = append(fleeting, f.turn.Fenced[i])
-		}
-	}
-	return fleeting
 }
 
 // lift lowers the fence at every server of the record. The caller must know that no decision of this turn can land.

@@ -102,14 +102,23 @@ func dumpBody(keys []key) []byte {
 	return command.Body(commands...)
 }
 
-// eachDumped reads the reply to a dumpBody.
-func eachDumped(keys []key, reply []byte, visit func(key, *command.Entry)) error {
+// repliesIn returns those to so many commands, or the first error among them.
+func repliesIn(reply []byte, commands int) ([]resp.Value, error) {
 	values, err := command.Replies(reply)
 	for _, v := range values {
 		err = cmp.Or(err, v.Err())
 	}
-	if err != nil || len(values) != 2*len(keys) {
-		return cmp.Or(err, resp.ErrMalformed)
+	if err != nil || len(values) != commands {
+		return nil, cmp.Or(err, resp.ErrMalformed)
+	}
+	return values, nil
+}
+
+// eachDumped reads the reply to a dumpBody.
+func eachDumped(keys []key, reply []byte, visit func(key, *command.Entry)) error {
+	values, err := repliesIn(reply, 2*len(keys))
+	if err != nil {
+		return err
 	}
 	for i, k := range keys {
 		e, err := k.entry(values[2*i], values[2*i+1])

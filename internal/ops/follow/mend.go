@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -24,18 +25,69 @@ func (c *comparison) newMender(ctx context.Context, turn uint64) (*sink, error) 
 	})
 }
 
-// mend copies the inexact keys anew, and makes them suspects.
+// mend copies the inexact keys anew, and makes them suspects. The follower may yet change one, as when it expires. So each is
+// watched in the cluster, then read at the source, and written only once the follower has passed that moment, and if it has left the key alone.
 func (c *comparison) mend(ctx context.Context, mender *sink) error {
-	if err := c.atSource(slices.Collect(maps.Keys(c.inexact)), func(master *conn, share []key) error {
+	if len(c.inexact) == 0 {
+		c.inexact = nil
+		return nil
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	keys := slices.Collect(maps.Keys(c.inexact))
+	c.Mended, c.inexact = len(keys), nil
+	tokens, err := c.to.watch(ctx, keys)
+	if err != nil {
+		return err
+	}
+	masters, err := c.dialMasters(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.among(masters, keys, func(master *conn, share []key) error {
 		return master.dump(share, func(k key, e *command.Entry) error {
-			c.suspects[k] = suspect{}
-			return mender.load(ctx, e)
+			if c.suspects[k] = (suspect{}); len(tokens[k]) > 0 {
+				for change := range e.Changes(tokens[k]) {
+					mender.add(change)
+				}
+			}
+			if !mender.full() {
+				return nil
+			}
+			return inTurn(ctx, c.catchUp, mender.flush)
 		})
 	}); err != nil {
 		return err
 	}
-	c.Mended, c.inexact = len(c.inexact), nil
-	return mender.flush(ctx)
+	return inTurn(ctx, c.catchUp, mender.flush)
+}
+
+// watch returns a token for the state of each key that the cluster has.
+func (t *Target) watch(ctx context.Context, keys []key) (map[key][]byte, error) {
+	var mu sync.Mutex
+	tokens := make(map[key][]byte, len(keys))
+	return tokens, byShard(ctx, t, keys, key.hash, func(ctx context.Context, shard cluster.HashRange, share []key) error {
+		for some := range slices.Chunk(share, dumpedKeys) {
+			var commands []command.Args
+			for _, k := range some {
+				commands = append(commands, k.read("_watch"))
+			}
+			reply, err := t.call(ctx, shard, false, command.Body(commands...))
+			if err != nil {
+				return err
+			}
+			values, err := repliesIn(reply, len(some))
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			for i, k := range some {
+				tokens[k] = values[i].Text
+			}
+			mu.Unlock()
+		}
+		return nil
+	})
 }
 
 // rehearse is all, but for the keys that a cut-over will mend.

@@ -92,7 +92,11 @@ func (r *replayer) take(ctx context.Context, args command.Args) (err error) {
 	}
 	keys, step := spec.KeysIn(args)
 	for key := range slices.Chunk(keys, step) {
-		if slot := command.RedisSlot(key[0]); !r.slots.Has(slot) {
+		switch slot := command.RedisSlot(key[0]); {
+		case r.slots.Has(slot):
+		case len(keys) == 1 && slices.Contains([]string{"del", "unlink", "hdel"}, spec.Name):
+			return nil // a stray copy, which was left out, has expired or been evicted
+		default:
 			return fmt.Errorf("%w: slot %d is written by another master", ErrSlotMoved, slot)
 		}
 	}

@@ -324,7 +324,7 @@ func TestAFlushTakesOnlyItsOwnKeysAndOnlyOnce(t *testing.T) {
 	must(t, b.play(r, "flushall"))
 	b.want("exists a", ":0")
 	b.want("exists b", ":1")
-	wantError(t, b.play(r, "del b"), "slot 3300")
+	wantError(t, b.play(r, "restore b 0 x"), "slot 3300")
 }
 
 func TestWhatCannotBeFollowedIsNamed(t *testing.T) {
@@ -354,4 +354,15 @@ func TestNoClientChangesARowOfAShutShard(t *testing.T) {
 	_, err := b.ask(t.Context(), home, true, order)
 	must(t, err)
 	b.want("get orders", "$1 1")
+}
+
+func TestAStrayKeysExpiryIsPassedOver(t *testing.T) {
+	b := newBench(t, 1)
+	r := b.start()
+	must(t, b.play(r, "hset b field 1", "set a 1"))
+	r.slots = slotSet("8192-16383") // with a, and without b
+	must(t, b.play(r, "del b", "unlink b", "hdel b field", "del a"))
+	b.want("exists b", ":1")
+	b.want("exists a", ":0")
+	wantError(t, b.play(r, "set b 1"), "resharded")
 }

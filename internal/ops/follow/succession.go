@@ -87,9 +87,11 @@ func (f *family) choose(named []string, fresh bool) (*server, error) {
 	}
 	leads := func(addr string) bool { s := f.lead(addr); return s != nil && s.process == master.process }
 	isNamed := slices.ContainsFunc(named, leads)
+	// A replica that left while no follower looked may be a copy for another use. A cluster agrees on its masters.
+	inherits := slices.ContainsFunc(p.Heirs, leads) && (!fresh || master.clustered)
 	switch {
 	case isNamed && leads(last): // whatever its history, as after a restart
-	case master.descendsFrom(p.History) && (leads(last) || slices.ContainsFunc(p.Heirs, leads) || (isNamed && (fresh || master.clustered))):
+	case master.descendsFrom(p.History) && (leads(last) || inherits || (isNamed && (fresh || master.clustered))):
 	default:
 		return nil, f.unproven(master)
 	}

@@ -74,12 +74,25 @@ func TestTheOldMasterIsNotTakenForTheOneThatWasNamed(t *testing.T) {
 			r.awaitNews("Following the master " + promoted.addr)
 			r.awaitKey("order")
 			r.copied()
-			o, err := CutOver(t.Context(), named(promoted), b.Target, false)
+			for _, writesStopped := range []bool{false, true} {
+				wantError(t, b.cutOver(named(promoted), writesStopped), "--retired "+old.addr)
+			}
+			o, err := CutOver(t.Context(), retiring(named(promoted), old), b.Target, false)
 			if must(t, err); !slices.Equal(o.Masters, []string{promoted.addr}) {
 				t.Errorf("it names %v, want %s", o.Masters, promoted.addr)
 			}
 		})
 	}
+}
+
+func TestAReplicaThatLeftUnseenIsNotFollowedUnasked(t *testing.T) {
+	b, r, master, replica := followedPair(t)
+	r.kill()
+	replica.do("replicaof no one", "set payroll 1")
+	master.kill()
+	_, err := (&Follower{From: named(master), To: b.Target}).begin(t.Context())
+	wantError(t, err, "nothing shows that "+replica.addr)
+	b.launch(&Follower{From: named(replica)}).awaitKey("payroll")
 }
 
 func TestASecondSourceIsRefused(t *testing.T) {

@@ -29,6 +29,9 @@ const (
 // MaxParts bounds the masters of a source.
 const MaxParts = 1000
 
+// watchedRun is the Load.Run of entries with tokens, which keeps their pieces apart from the follower's.
+const watchedRun = 1
+
 // ofFollow starts the names of a follow's heads, among stagedRows.
 const ofFollow = 0xf9
 
@@ -128,7 +131,7 @@ type Change struct {
 	// Weight counts toward RestoreWeight.
 	Weight int
 
-	encoded []byte // a database and a command, or Databases and one word, which is an entry
+	encoded []byte // a database and a command, or Databases, an entry and any tokens
 }
 
 // ChangeBy returns the change that runs a command on the tag of a key.
@@ -138,10 +141,11 @@ func ChangeBy(db DB, key []byte, args Args) Change {
 }
 
 // Changes yields those that replace a key by a valid entry. A key's entries must come in order.
-func (e *Entry) Changes() iter.Seq[Change] {
+// Given tokens of the key, as from Watch, they have no effect once it has changed. That needs cluster.Format7.
+func (e *Entry) Changes(tokens ...[]byte) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		e.pieces(func(piece Entry) bool {
-			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: Append([]byte{Databases}, piece.Append(nil))})
+			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: Append([]byte{Databases}, append(Args{piece.Append(nil)}, tokens...)...)})
 		})
 	}
 }
@@ -335,6 +339,13 @@ func (f follower) change(db DB, words Args) error {
 			return errMalformed
 		}
 		r := restorer{x: x, Load: Load{Overwrite: true}}
+		for _, token := range words[1:] {
+			if same, err := watchesHold(x, token); !same {
+				x.out = x.out[:replied]
+				return err
+			}
+			r.Run = watchedRun
+		}
 		if err := r.apply(&e); err != nil {
 			return Errorf("the key %.128q in database %d: %v", e.Name, e.DB, err)
 		}
