@@ -1,4 +1,4 @@
-# `recover` confused a follow, and left shards shut for good (open)
+# `recover` confused a follow, and left shards shut for good
 
 **Found by** a model tester, on real processes (`follow_across_recover.py` and `recover_leaves_shards_shut.py` in `test/faults`).
 
@@ -8,8 +8,9 @@
 
 **Fix.** A follower that is refused reads every shard's pact. If none shows an end or a later run, it shuts them again and copies anew. A start does so too if a shard has no position. `--abandon` goes by all pacts.
 
-**Still so.** A recreated shard takes clients' writes until the follower next has a change for it, and the follower then stops. A shard that is rebuilt from an older copy of the same run lacks a stretch, which only a comparison finds. No cut-over succeeds in either case.
+A recreated shard still took clients' writes until the follower noticed. Now `recover` goes by the cluster's latest replica, and if that is shut, so is a shard that may have lost writes, from its birth. Shutting it afterwards would come too late for writes that gateways hold.
+A shard that is rebuilt from an older copy of the same run lacks a stretch, so the cut-over's comparison fails.
 
 **Cost.** None was measured. The end of a follow reads each shard once.
 
-**Test.** `TestAShardThatIsRecreatedDuringAFollow`, and those scripts.
+**Test.** `TestAShardThatIsRecreatedDuringAFollow`, `TestARebuildShutsTheShardIfItIsTold`, `TestARebuiltShardGetsTheLatestEventSettingOfAnyCell`, `TestAFollowIsAbandonedThoughNoShardKnowsOfIt`, and those scripts.

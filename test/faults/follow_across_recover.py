@@ -28,9 +28,9 @@ def story():
     time.sleep(3)
     need((done := fleet.command("recover", "--all-silent", "--accept-data-loss")).returncode == 0, done.stderr)
     need(within(40, fleet.healthy), fleet.health())
-    source.ask.pipeline([("SET", f"later:{i}", 1) for i in range(200)])
 
     def follower_stays():
+        source.ask.pipeline([("SET", f"later:{i}", 1) for i in range(200)])
         within(5, lambda: not fleet.running(follower.name))
         expect(fleet.processes[follower.name].poll() != 0, f"the follower exited with 0: {follower.said().splitlines()[-1]}")
         return "it did not exit with 0"
@@ -54,7 +54,7 @@ def story():
         expect(not missing, f"it showed no lag, the cut-over exited with 0, and {missing} of the source's {len(keys)} carts are missing")
         return "every cart is there"
 
-    return every_case({case.__name__: case for case in (follower_stays, cluster_stays_shut, resumes_exactly)})
+    return every_case({"shut at once": cluster_stays_shut} | {case.__name__: case for case in (follower_stays, cluster_stays_shut, resumes_exactly)})
 
 
 check(story)

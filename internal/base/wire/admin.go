@@ -120,6 +120,8 @@ type ReplicaFacts struct {
 	AsOf cluster.Millis `cbor:",omitempty"`
 	// Events is the Kinds of its eval.Notifying. Releases up to 0.8 do not say.
 	Events *uint16 `cbor:",omitempty"`
+	// Shut is eval.Call.Shut. Releases up to 0.8 do not say.
+	Shut bool `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool
 }
@@ -141,6 +143,8 @@ type Rebuild struct {
 	KnowsSplits bool `cbor:",omitempty"`
 	// Notifying, if set, replaces the shard's.
 	Notifying *eval.Notifying `cbor:",omitempty"`
+	// Shut shuts the shard, since the cluster follows another server.
+	Shut bool `cbor:",omitempty"`
 	// CutUp rebuilds nothing yet. It has the node split a replica that no log will, and give it up.
 	CutUp *Forebear `cbor:",omitempty"`
 }

@@ -17,7 +17,7 @@ func (r *Replica) Facts() wire.ReplicaFacts {
 		Doubtful: r.voice.doubt != 0, Damaged: r.voice.doubt&blankBit != 0, HasLeader: r.leader != nil && r.leader.ready(),
 		OldDisk: r.voice.standing()&cluster.OldDisk != 0, Unreadable: r.Unreadable(), Later: r.laterConfigs(), Unled: !r.election.led,
 	}
-	facts.Events = new(r.state.Ledger.EventKinds())
+	facts.Events, facts.Shut = new(r.state.Ledger.EventKinds()), r.state.Ledger.Shut
 	if r.state.Hollow {
 		facts.LastTerm, facts.LastIndex, facts.Unreadable, facts.Hollow = 0, 0, true, true
 		facts.Relic = r.state.Relic && !r.Unreadable()
@@ -130,6 +130,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		s.Config.Depth = old.state.Config.Depth
 		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
 	}
+	s.Ledger.Shut = s.Ledger.Shut || order.Shut
 	if order.Notifying != nil {
 		s.Ledger.SetNotifying(*order.Notifying)
 	}

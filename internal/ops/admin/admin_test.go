@@ -96,7 +96,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		}
 		return &wire.Inspection{Twin: f.twins[self.ID], Replicas: []wire.ReplicaFacts{
 			{Replica: cluster.ReplicaID(self.ID), LastIndex: uint64(self.ID), Config: voters(5)},
-			{Shard: 1, HasLeader: true, AsOf: cluster.Millis(self.ID), Events: new(uint16(self.ID))},
+			{Shard: 1, HasLeader: true, AsOf: cluster.Millis(self.ID), Events: new(uint16(self.ID)), Shut: self.ID == 7},
 		}}
 	case *wire.Create:
 		f.spec = q.Spec

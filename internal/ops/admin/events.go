@@ -10,9 +10,9 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// askEventSetting returns the cluster's notify-keyspace-events, as the latest replica on any machine has it, or nil if none says.
+// askSettings returns the latest replica on any machine that tells the cluster's settings, or a zero one.
 // It goes by earlier answers where there are some.
-func (c *Client) askEventSetting(ctx context.Context, cells []*cellRecovery, answering []cluster.Machine) (*uint16, error) {
+func (c *Client) askSettings(ctx context.Context, cells []*cellRecovery, answering []cluster.Machine) (latest wire.ReplicaFacts, err error) {
 	var replicas []wire.ReplicaFacts
 	others := census{answering: slices.Clone(answering)}
 	for _, cell := range cells {
@@ -24,24 +24,25 @@ func (c *Client) askEventSetting(ctx context.Context, cells []*cellRecovery, ans
 	if len(cells) > 0 && len(others.answering) > 0 {
 		answers, err := askAll[wire.Inspection](ctx, c, cells[0].spec.ID, others.contacts(), c.timeout, &wire.Inspect{All: true})
 		if err != nil {
-			return nil, fmt.Errorf("ask the other cells for the cluster's settings: %w", err)
+			return latest, fmt.Errorf("ask the other cells for the cluster's settings: %w", err)
 		}
 		for _, answer := range answers {
 			replicas = append(replicas, answer.Replicas...)
 		}
 	}
-	var latest wire.ReplicaFacts
 	for _, facts := range replicas {
 		if facts.Events != nil && facts.AsOf > latest.AsOf {
 			latest = facts
 		}
 	}
-	return latest.Events, nil
+	return latest, nil
 }
 
-// keepEventSetting gives that to the rebuilt shards. Each shard stores it for itself, so an empty one has none, and an old copy may have an old one.
-func (cell *cellRecovery) keepEventSetting() {
-	for i := 0; i < len(cell.repairs) && cell.events != nil; i++ {
-		cell.repairs[i].Rebuild.Notifying = command.EventKinds(*cell.events).SettingOf(cell.spec.Root(cell.repairs[i].Shard()))
+// keepSettings gives those to the rebuilt shards. Each shard stores them for itself, so an empty one has none, and an old copy may have old ones.
+func (cell *cellRecovery) keepSettings() {
+	for i := 0; i < len(cell.repairs) && cell.settings.Events != nil; i++ {
+		r := &cell.repairs[i]
+		r.Rebuild.Notifying = command.EventKinds(*cell.settings.Events).SettingOf(cell.spec.Root(r.Shard()))
+		r.Rebuild.Shut = cell.settings.Shut && r.Loss != NoLoss
 	}
 }

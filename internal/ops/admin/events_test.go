@@ -11,4 +11,7 @@ func TestARebuiltShardGetsTheLatestEventSettingOfAnyCell(t *testing.T) {
 	if setting := plan.Repairs[0].Rebuild.Notifying; setting == nil || setting.Kinds != 7 {
 		t.Errorf("it got %+v", setting)
 	}
+	if !plan.Repairs[0].Rebuild.Shut {
+		t.Error("it is open, though the cluster follows another server")
+	}
 }

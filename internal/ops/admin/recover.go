@@ -120,8 +120,8 @@ type cellRecovery struct {
 	reading      func(cluster.CellID)
 	// vacant are the addresses at which no twin has answered. Each costs a timeout, so it is asked again only if one was met there.
 	vacant []cluster.Contact
-	// events is the result of askEventSetting.
-	events *uint16
+	// settings is the result of askSettings.
+	settings wire.ReplicaFacts
 	// unseen are the cells of this part in which no machine answers, though they may have shards.
 	unseen []cluster.CellID
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
@@ -174,7 +174,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	if len(plan.TakenForOff) > 0 && !options.AreOff {
 		return plan, ErrMayBeOn
 	}
-	events, err := c.askEventSetting(ctx, cells, answering)
+	settings, err := c.askSettings(ctx, cells, answering)
 	if err != nil {
 		return plan, err
 	}
@@ -197,7 +197,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		}
 		fenced := len(cell.lost)
 		cell.mayBarCopies = true // it is done
-		cell.events = events
+		cell.settings = settings
 		if err := c.inspect(ctx, cell); err != nil {
 			return plan, err
 		}
@@ -295,7 +295,7 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 		wanted := cell.verified.add(repairs)
 		if len(wanted) == 0 {
 			cell.adopt(repairs)
-			cell.keepEventSetting()
+			cell.keepSettings()
 			return nil
 		}
 		if err := c.verify(ctx, cell, wanted); err != nil {

@@ -153,6 +153,9 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
+	if pact.Job == 0 { // even if a recovery has shut the home
+		pact.Stage = command.Open
+	}
 	if pact.Stage == command.Open || f.Afresh || p.Events != f.Events || len(p.Parts) == 0 {
 		if p.Parts, err = f.From.parts(ctx); err != nil {
 			return nil, err

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
-	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
@@ -36,6 +35,7 @@ func TestAShardThatIsRecreatedDuringAFollow(t *testing.T) {
 				t.Parallel()
 				b, source := newBench(t, 2), startValkey(t)
 				c := &forgetful{Cluster: b.shards, empty: commandtest.NewCluster(2), shard: shard}
+				c.empty.Shard(shard).Shut()
 				b.Cluster = c
 				source.do("debug populate 20 cart")
 				r := b.follow(named(source))
@@ -72,14 +72,10 @@ func TestAShardThatIsRecreatedDuringAFollow(t *testing.T) {
 	}
 }
 
-func TestOpenBugARecreatedShardTakesWritesUntilItsFollowerNotices(t *testing.T) {
-	b := newBench(t, 2)
-	c := &forgetful{Cluster: b.shards, empty: commandtest.NewCluster(2), shard: b.Map().ShardOf(cluster.Hash([]byte("n")))}
-	b.Cluster = c
-	b.start()
-	c.recreated.Store(true)
-	if _, err := b.ask(t.Context(), cluster.Point(cluster.Hash([]byte("n"))), true, command.Words("incr", "n")); err == nil {
-		t.Skip("expected to fail: a client's write was confirmed (journal/bugs/follow-across-a-recovery.md)")
-	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+func TestAFollowIsAbandonedThoughNoShardKnowsOfIt(t *testing.T) {
+	b := newBench(t, 1)
+	b.shards.Shard(0).Shut()
+	b.want("incr n", "-READONLY")
+	must(t, Abandon(t.Context(), b.Target))
+	b.want("incr n", ":1")
 }

@@ -270,6 +270,11 @@ func tellPlan(x *request, _ Args) error {
 	x.out = resp.AppendArray(x.out, 2)
 	return forEach(x, Args{pactName, planName}, func(name []byte) error {
 		h, err := marks{x}.row(name)
+		if bytes.Equal(name, pactName) && x.Shut {
+			p := DecodePact(h.payload)
+			p.Stage = cmp.Or(p.Stage, Ending) // a recovery has shut it, and no follower has come since
+			h.payload = p.encode()
+		}
 		return cmp.Or(err, x.bulk(h.payload))
 	})
 }

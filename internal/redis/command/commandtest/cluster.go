@@ -64,6 +64,9 @@ func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call
 	return &s.Last
 }
 
+// Shut shuts the shard as a recovery does.
+func (s *Shard) Shut() { s.shut = true }
+
 func (s *Shard) end() {
 	if s.Last.Prepared != nil {
 		return
