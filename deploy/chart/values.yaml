@@ -8,8 +8,10 @@ cloud: ""
 imagePullSecrets: []
 # The Secret with cluster.secret, gateway.secret, http.password and users.acl.
 secret: spotkv
-# A Secret with tls.crt, tls.key and ca.crt, for the name RELEASE.NAMESPACE.svc. Without it the HTTP port's password crosses the network in the clear.
+# A Secret with tls.crt, tls.key and ca.crt, for the name RELEASE.NAMESPACE.svc. It is for the HTTP port.
 httpTLSSecret: ""
+# Lets passwords and data cross the network in the clear. Without this, httpTLSSecret and gateway.tlsSecret are needed.
+allowPlaintext: false
 # Whether `helm install` founds the cluster. `helm template` and Argo CD never do.
 found: true
 

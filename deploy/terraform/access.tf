@@ -7,9 +7,12 @@ data "aws_region" "here" {}
 data "aws_caller_identity" "here" {}
 
 locals {
-  arn     = "arn:${data.aws_partition.here.partition}"
-  region  = data.aws_region.here.region
-  secrets = { node = ["cluster.secret", "http.password"], gateway = ["gateway.secret", "http.password", "users.acl"] }
+  arn    = "arn:${data.aws_partition.here.partition}"
+  region = data.aws_region.here.region
+  secrets = {
+    node    = concat(["cluster.secret", "http.password"], [for path in values(local.http_tls) : basename(path)])
+    gateway = concat(["gateway.secret", "http.password", "users.acl"], [for path in values(merge(local.http_tls, local.client_tls)) : basename(path)])
+  }
 }
 
 resource "aws_security_group" "machines" {
@@ -25,7 +28,6 @@ resource "aws_security_group" "machines" {
     }
   }
   dynamic "ingress" {
-    # The HTTP port has no TLS, so its password is kept off the clients' networks.
     for_each = { 6379 = var.client_cidrs, 7001 = distinct(concat(var.ssh.cidrs, var.monitoring_cidrs)) }
     content {
       protocol    = "tcp"

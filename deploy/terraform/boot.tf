@@ -1,4 +1,6 @@
 locals {
+  http_tls   = var.tls ? { http-tls-cert = "/etc/spotkv/http.crt", http-tls-key = "/etc/spotkv/http.key" } : {}
+  client_tls = var.tls ? { tls-cert = "/etc/spotkv/tls.crt", tls-key = "/etc/spotkv/tls.key" } : {}
   common = {
     seed               = [for seed in aws_network_interface.seed : "${seed.private_ip}:7000"]
     http-password-file = "/etc/spotkv/http.password"
@@ -7,11 +9,11 @@ locals {
   settings = {
     node = merge(local.common, {
       secret-file = "/etc/spotkv/cluster.secret"
-      node        = merge({ dir = "/var/lib/spotkv/data", listen = "0.0.0.0:7000", http = "0.0.0.0:7001", cloud = "aws" }, var.node_settings)
+      node        = merge({ dir = "/var/lib/spotkv/data", listen = "0.0.0.0:7000", http = "0.0.0.0:7001", cloud = "aws" }, local.http_tls, var.node_settings)
     })
     gateway = merge(local.common, {
       secret-file = "/etc/spotkv/gateway.secret"
-      gateway     = { listen = "0.0.0.0:6379", http = "0.0.0.0:7001", cloud = "aws", users-file = "/etc/spotkv/users.acl" }
+      gateway     = merge({ listen = "0.0.0.0:6379", http = "0.0.0.0:7001", cloud = "aws", users-file = "/etc/spotkv/users.acl" }, local.http_tls, local.client_tls)
     })
   }
   boot = {

@@ -48,7 +48,7 @@ resource "aws_lb_target_group" "gateways" {
   port                 = 6379
   deregistration_delay = 30
   health_check {
-    protocol = "HTTP"
+    protocol = var.tls ? "HTTPS" : "HTTP"
     port     = 7001
     path     = "/readyz"
     interval = 10

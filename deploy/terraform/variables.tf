@@ -80,6 +80,12 @@ variable "on_demand" {
   }
 }
 
+variable "tls" {
+  description = "Whether the clients' port and the HTTP port have TLS, by the secrets tls.crt, tls.key, http.crt and http.key. Without it, passwords and data cross the network in the clear."
+  type        = bool
+  nullable    = false
+}
+
 variable "gateways" {
   description = "On-demand machines behind an internal load balancer."
   type        = object({ count = optional(number, 3), type = optional(string, "m6g.large") })

@@ -11,9 +11,10 @@
 | `FENCE_NAME` was an address | No boot script named the node | The module's and the manual's give the instance's id | `layout.tftest.hcl` |
 | Every client could reach the HTTP port, which has no TLS | One list of addresses served both ports | It is open to operators and `monitoring_cidrs` | `layout.tftest.hcl` |
 | The chart had no way to give the HTTP port a certificate | It mounted none, and probed in the clear | `httpTLSSecret` | `test/deploy/run`, which only renders it |
+| Passwords crossed the network in the clear | The chart's TLS was off by default, and the module had none | The chart needs both certificates or `allowPlaintext`. The module needs `tls`, true or false | `test/deploy/run`, which only renders and mocks them |
 
-**What else was weighed.** A check in the chart's templates would miss Argo CD and `kubectl scale`. A package that guesses its cloud would ask a metadata service unbidden. `prevent_destroy` would also bar removing an empty group.
+**What else was weighed.** A check in the chart's templates would miss Argo CD and `kubectl scale`. A package that guesses its cloud would ask a metadata service unbidden. `prevent_destroy` would also bar removing an empty group. With TLS on by default, a running fleet's next spot machine would fail to boot for want of a certificate.
 
 **Cost.** Each needs a step of some operators, which the changelog lists.
 
-**What is left.** Cuts by one in quick succession are not refused. The chart's TLS is off by default. The module has no setting for TLS.
+**What is left.** Cuts by one in quick succession are not refused.

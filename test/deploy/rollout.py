@@ -70,7 +70,7 @@ def story():
         say(f"the {what} took {time.monotonic() - began:.0f} s")
 
     flags = json.dumps([f"--link-mbit={MBIT}"] * bool(MBIT) + ["--ready-when=joined"] * CONTROL)
-    values = ["--set", f"cloud=none,spot.replicas={SPOT},onDemand.replicas={ON_DEMAND},gateway.replicas={GATEWAYS}", "--set-json", f"spot.args={flags},onDemand.args={flags}"]
+    values = ["--set", f"cloud=none,allowPlaintext=true,spot.replicas={SPOT},onDemand.replicas={ON_DEMAND},gateway.replicas={GATEWAYS}", "--set-json", f"spot.args={flags},onDemand.args={flags}"]
     k8s.helm("install", "spotkv", CHART, *values, "--set", "image=spotkv:1")
     settle("installation")
     spot = f"/apis/apps/v1/namespaces/{NAMESPACE}/deployments/spotkv-spot"

@@ -1,5 +1,8 @@
 {{- $it := dict "root" . "role" "gateway" "own" .Values.gateway -}}
 {{- $tls := .Values.gateway.tlsSecret -}}
+{{- if not (or .Values.allowPlaintext (and .Values.httpTLSSecret $tls)) -}}
+{{- fail "set gateway.tlsSecret and httpTLSSecret, or allowPlaintext=true to send passwords in the clear" -}}
+{{- end -}}
 apiVersion: apps/v1
 kind: Deployment
 metadata:

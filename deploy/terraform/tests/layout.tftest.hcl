@@ -19,6 +19,7 @@ variables {
   package      = { bucket = "packages", key = "spotkv.deb" }
   ssh          = { key_name = "operators", cidrs = ["10.0.9.0/24"] }
   client_cidrs = ["10.0.0.0/16"]
+  tls          = true
 }
 
 run "defaults" {
@@ -41,6 +42,32 @@ run "defaults" {
   assert {
     condition     = [for rule in aws_security_group.machines.ingress : rule.from_port if try(contains(rule.cidr_blocks, "10.0.0.0/16"), false)] == [6379]
     error_message = "Clients reach only the gateways' port."
+  }
+}
+
+run "tls" {
+  assert {
+    condition = alltrue([for file in ["tls.key", "tls.crt", "http.key", "http.crt"] :
+    strcontains(base64decode(aws_launch_template.gateway.user_data), "/etc/spotkv/${file}") && strcontains(aws_iam_role_policy.machine["gateway"].policy, file)])
+    error_message = "A gateway needs TLS on both ports."
+  }
+  assert {
+    condition     = strcontains(base64decode(aws_instance.seed[0].user_data_base64), "http-tls-key") && !strcontains(aws_iam_role_policy.machine["node"].policy, "tls.key")
+    error_message = "A node needs the HTTP port's key, and no other."
+  }
+  assert {
+    condition     = aws_lb_target_group.gateways.health_check[0].protocol == "HTTPS"
+    error_message = "The load balancer must probe over TLS."
+  }
+}
+
+run "plaintext" {
+  variables {
+    tls = false
+  }
+  assert {
+    condition     = !strcontains(base64decode(aws_launch_template.gateway.user_data), ".crt") && aws_lb_target_group.gateways.health_check[0].protocol == "HTTP"
+    error_message = "Without TLS, no certificate is needed."
   }
 }
 
