@@ -3,6 +3,6 @@
 A cut-over now refuses a server that [cannot save its fence](../bugs/fence-and-lifting-cross.md), and a [silent former master](../bugs/follower-takes-another-server.md).
 
 - The servers of `test/faults/following.py` get an empty file of settings.
-- `TestTheOldMasterIsNotTakenForTheOneThatWasNamed`, and the checks that kill a master, first want the refusal, and then name that master as retired.
+- `TestTheOldMasterIsNotTakenForTheOneThatWasNamed` and `follow_sources.py` first want the refusal, and then name the dead master as retired. `follow_live.py` names it.
 
 In `follow/replay_test.go`, a `DEL` in another master's slot stood for a resharding. That is now [passed over](../bugs/stray-expiry-ends-follower.md), so the test sends the `RESTORE` with which a resharding begins.

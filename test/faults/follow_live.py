@@ -83,7 +83,7 @@ def story():
         within(150, lambda: door("DEL", *(f"absent{i}" for i in range(200))) == 0, 0.05)
         opened.append(time.monotonic())
     (knocking := threading.Thread(target=knock, daemon=True)).start()
-    say(follower.cut_over())
+    say(follower.cut_over("--retired", f"127.0.0.1:{old.port}"))
     knocking.join()
     expect(str(reply := new.ask("SET", "late", 1)).startswith("NOREPLICAS"), f"the source answers a late write with {reply}")
     writer.stop()
