@@ -23,7 +23,7 @@ func TestAccessMutants(t *testing.T) {
 		"a gateway's connection carries anything": {catcher{transport, "^TestANodeTakesOnlyAGatewaysMessagesWithTheirSecret$", "the node took"},
 			edit{"driver/transport/lesser.go", "if !fromLesser {", "if true {"}},
 		"a gateway's datagram carries anything": {catcher{transport, "^TestADatagramCarriesOnlyWhatItsConnectionMay$", "the node took"},
-			edit{"driver/transport/datagrams.go", "checkFrame(c.lesser, f)", "checkFrame(false, f)"}},
+			edit{"driver/transport/datagrams.go", "c.check(f)", "checkFrame(false, f)"}},
 		"the gateways' key is taken from whoever listens": {catcher{transport, "^TestTheGatewaysSecretOpensNoCopyAndPassesForNoNode$", "dialled it"},
 			edit{"driver/transport/connect.go", "!dialled && wanted", "dialled || wanted"}},
 	} {

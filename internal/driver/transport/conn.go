@@ -31,7 +31,9 @@ type conn struct {
 	addr    string          // where it was dialled
 	peer    cluster.Contact // the sender of its frames; written by its reader under Transport.mu
 	peerKey ed25519.PublicKey
-	lesser  bool        // the peer has only the gateways' secret
+	lesser  bool // the peer has only the gateways' secret
+	// owned is the id that its deed proves.
+	owned   cluster.NodeID
 	adopted atomic.Bool // it is the route to peer
 	used    atomic.Bool // a frame came or went since the last sweep
 	// unfinished means that a message has begun to arrive in pieces.
@@ -79,6 +81,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.peerKey = peerKey(secured.ConnectionState())
 		c.lesser = !t.keys.acceptsWhole(c.peerKey)
+		c.owned = idOfDeed(secured.ConnectionState().PeerCertificates[0].SubjectKeyId)
 		s.keep(nil)
 	}
 	if err := s.direct.tuneForFrames(); err != nil {
@@ -125,7 +128,7 @@ func (t *Transport) deliverAll(c *conn) error {
 	for t.ctx.Err() == nil && !c.isRevoked() {
 		f, err := packets.Next(in)
 		if err == nil {
-			err = checkFrame(c.lesser, f)
+			err = c.check(f)
 		}
 		if err != nil {
 			return err

@@ -265,7 +265,7 @@ func (d *datagrams) take(datagram []byte, from *sockaddr) (*conn, *wire.Frame) {
 		return nil, nil // it has overtaken the connection
 	}
 	f, err := wire.StreamAfter(first).DecodeCopy(frame)
-	if err != nil || checkFrame(c.lesser, f) != nil {
+	if err != nil || c.check(f) != nil {
 		return nil, nil // it is sent again on the connection, which reports what is wrong with it
 	}
 	noteLateness(&s.path, f)

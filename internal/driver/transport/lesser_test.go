@@ -135,3 +135,22 @@ func TestFilesOfTheTwoSecretsAreKeptApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderOfTheGatewaysSecretCannotTakeAnothersID(t *testing.T) {
+	whole := secretFile(t)
+	node, lesser := newEnd(t, 1, "127.0.0.1:0", whole), lesserFile(t, whole)
+	gateway := newEnd(t, 2, "", lesser)
+	gateway.contact.ID = gateway.VisitorID()
+	pingsThrough(t, gateway, node, 1)
+	other, taken := newEnd(t, gateway.contact.ID, "", lesser), false
+	eventually(t, "the node closes the connection", func() bool {
+		for other.tell(node, &wire.Ping{Suspect: 2}); len(node.frames) > 0; {
+			taken = (<-node.frames).Control[0].(*wire.Ping).Suspect == 2 || taken
+		}
+		return node.Closes()["forbidden"] > 0 || taken
+	})
+	if taken {
+		t.Fatal("the node took a frame in the gateway's name")
+	}
+	pingsThrough(t, gateway, node, 3)
+}

@@ -53,7 +53,9 @@ func syncParent(path string) error {
 type keyring struct {
 	path string
 	// whole refuses a file with the gateways' secret.
-	whole   bool
+	whole bool
+	// deed goes in the certificate.
+	deed    string
 	current atomic.Pointer[keys]
 }
 
@@ -83,6 +85,9 @@ func (k *keyring) reload() error {
 		return nil
 	}
 	fresh, err := parseSecrets(string(text))
+	if err == nil {
+		err = fresh.certify(k.deed)
+	}
 	if err == nil && k.whole && fresh.lines[0].whole == nil {
 		err = errors.New("it is the gateways' secret, where the cluster's is needed")
 	}
@@ -146,14 +151,17 @@ func (k *keys) add(secret string) error {
 	}
 	if k.lines = append(k.lines, l); (l.whole == nil) != (k.lines[0].whole == nil) {
 		return errors.New("a file has the cluster's secrets or the gateways', and not both")
-	} else if len(k.lines) > 1 {
-		return nil
 	}
-	private := l.whole
+	return nil
+}
+
+// certify makes the certificate of the first line.
+func (k *keys) certify(deed string) error {
+	private := k.lines[0].whole
 	if private == nil {
-		private = l.lesser
+		private = k.lines[0].lesser
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: []byte(deed)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	k.own = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
 	return err

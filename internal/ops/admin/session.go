@@ -39,13 +39,16 @@ type session struct {
 }
 
 func (c *Client) open(id cluster.ID) (s *session, err error) {
-	s = &session{id: cluster.NewVisitorID(rand.Uint64()), cluster: id, frames: make(chan *wire.Frame), closed: make(chan struct{})}
+	s = &session{cluster: id, frames: make(chan *wire.Frame), closed: make(chan struct{})}
 	s.network, err = transport.New(transport.Options{SecretFile: c.secretFile}, func(f *wire.Frame) {
 		select {
 		case s.frames <- f:
 		case <-s.closed:
 		}
 	})
+	if err == nil {
+		s.id = s.network.VisitorID()
+	}
 	return s, err
 }
 

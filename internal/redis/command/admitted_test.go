@@ -17,7 +17,7 @@ import (
 // notifying evaluates a write while the events of strings and expiries are on. Its changes go to a layer.
 func (s *shard) notifying(top *rows.Layer, parcel *eval.Parcel, body []byte) *eval.Call {
 	kinds, _ := command.ParseEventKinds([]byte("KE$x"))
-	call := &eval.Call{Span: s.Span, Writable: true, Format: s.Format, Now: s.now, Stamp: 1 << 40, Lane: eval.Long, Notify: uint16(kinds), Parcel: parcel}
+	call := &eval.Call{Span: s.Span, Writable: true, Format: s.Format, Now: s.now, Stamp: 1 << 40, Lane: eval.Long, Notify: uint16(kinds), Parcel: parcel, Owner: []byte("txn")}
 	call.Tx.Begin(rows.Overlay{Top: top, Base: &rows.Overlay{Top: s.Rows, Base: rows.Empty{}}})
 	command.NewEvaluator(script.New).Evaluate(call, body)
 	return call
@@ -57,7 +57,9 @@ func TestACommitIsHeldToNoLimit(t *testing.T) {
 	for i := range 7 {
 		staged = codec.AppendBytes(append(codec.AppendBytes(staged, command.KeyRow(0, fmt.Append(nil, i))), 1), model.Value)
 	}
-	s.expect("+OK", "_apply", string(staged))
+	if err := s.notifying(s.Rows, nil, command.Body(command.Args{[]byte("_apply"), staged})).Err; err != nil {
+		t.Fatal(err)
+	}
 	s.expect(fmt.Sprint(len(value)), "strlen", "6")
 }
 

@@ -23,7 +23,7 @@ const (
 	ErrFollowEnded resp.Error = "ERR the follow has been cut over or abandoned"
 	ErrSuperseded  resp.Error = "ERR another follower has taken over"
 	ErrHoldsKeys   resp.Error = "ERR the cluster holds keys, and a follow needs an empty one"
-	errNoOperator  resp.Error = "ERR only an operator's request may begin or end a follow"
+	errNoOperator  resp.Error = "ERR only an operator's request may begin, feed or end a follow"
 )
 
 // MaxParts bounds the masters of a source.
@@ -289,6 +289,8 @@ func authored(run func(x *request, reached *uint64, position uint64, args Args) 
 		switch {
 		case err != nil:
 			return err
+		case !x.Operator:
+			return errNoOperator
 		case r.Err() != nil || a.Part >= MaxParts:
 			return errMalformed
 		case p.Stage != Following:

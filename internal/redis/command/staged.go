@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -46,6 +47,12 @@ func (s *staged) add(c rows.Change, old []byte) {
 func isHead(row []byte) bool {
 	h := parseHead(row)
 	return h.lockable()
+}
+
+// isBeyondClients reports whether a change is to a row that no client's command writes: those of follows, restores, counts and stored scripts.
+func isBeyondClients(c rows.Change) bool {
+	h := parseHead(c.Key)
+	return h.class == sharedRows || (h.class == stagedRows && (len(h.name) == 0 || !slices.Contains([]byte{ofAlarm, ofEvent, ofExchange, ofToken}, h.name[0])))
 }
 
 func (s *staged) encode() ([]byte, error) {
@@ -133,7 +140,7 @@ func stageChanges(x *request, args Args) error {
 
 func (x *request) stage(args Args) error {
 	s, err := decodeStaged(args[1], x.Span)
-	if err != nil || x.sharing == nil {
+	if err != nil || x.sharing == nil || slices.ContainsFunc(s.changes, isBeyondClients) {
 		return errMalformed
 	} else if len(s.changes) > lightWork && x.Lane < eval.Large {
 		return x.needs(eval.Large)
@@ -153,6 +160,9 @@ func (x *request) stage(args Args) error {
 
 // applyChanges is "_apply changes", which commits them. They were held to the limits when they were staged.
 func applyChanges(x *request, args Args) error {
+	if x.Owner == nil || x.sharing != nil { // a shard makes this command itself, of what it has prepared
+		return errMalformed
+	}
 	x.admitted = true
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil {
