@@ -22,7 +22,7 @@ func (s *Source) retireFlag(addrs []string) string {
 
 // persist has some servers save their settings, and returns those that have not. It fails unless they are retired.
 func (s *Source) persist(ctx context.Context, addrs []string) (fleeting []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, longestWait)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	failures := atOnce(addrs, func(addr string) error {
 		c, err := s.dial(ctx, addr)
