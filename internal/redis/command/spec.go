@@ -136,6 +136,14 @@ func Lookup(name []byte) *Spec {
 	return nil
 }
 
+// LookupQueued is Lookup for a command of a transaction, in which a gateway may also have put its pins.
+func LookupQueued(name []byte) *Spec {
+	if Is(name, pinStream) {
+		return lookup(name)
+	}
+	return Lookup(name)
+}
+
 // Find returns a user's command, after checking the number and size of its arguments.
 func Find(args Args) (*Spec, error) {
 	if len(args) == 0 {

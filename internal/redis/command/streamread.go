@@ -203,7 +203,7 @@ func blockOnStreams(args Args) (*Block, error) {
 		case Is(id, "+"):
 			w.Ready, w.IfEmpty = Args{[]byte("_xafter"), key, id}, []byte("0")
 		case Is(id, "$"):
-			w.Pin = Args{[]byte("_xlast"), key}
+			w.Pin = Args{[]byte(pinStream), key}
 			fallthrough
 		default:
 			w.Ready = Args{[]byte("_xafter"), key, id}
@@ -212,6 +212,8 @@ func blockOnStreams(args Args) (*Block, error) {
 	}
 	return b, nil
 }
+
+const pinStream = "_xlast"
 
 // tellLastID is "_xlast key".
 func tellLastID(x *request, args Args) error {

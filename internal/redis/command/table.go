@@ -314,7 +314,7 @@ func table() []group {
 			def("_scan", -2, internal, none, outwaiting(scanStep), "", ""),
 			def("_script", 2, internal, none, getScript, "", ""),
 			def("_load", 2, internal|Write, none, putScript, "", ""),
-			def("_xlast", 2, internal, one, tellLastID, "", ""),
+			def(pinStream, 2, internal, one, tellLastID, "", ""),
 			def("_xafter", 3, internal, one, countFollowing, "", ""),
 			def("_xunread", 3, internal, one, countUnread, "", ""),
 			def("_lead", 1, internal, none, tellLead, "", ""),

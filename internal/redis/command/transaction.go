@@ -126,7 +126,7 @@ func runQueued(x *request, commands [][]byte, hasToken bool) error {
 			_ = x.ok()
 			continue
 		}
-		failure := try(x, Lookup(queued[0]), queued)
+		failure := try(x, LookupQueued(queued[0]), queued)
 		if err := x.exceeded(); err != nil {
 			return err
 		} else if hasToken && resp.IsRefusal(failure) {

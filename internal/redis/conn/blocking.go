@@ -2,6 +2,7 @@ package conn
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,30 +48,54 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 		if c.blocking = true; c.pipe.in.closed {
 			c.pipe.hangUp()
 		}
-		b.pin(block.Waits)
+		b.pin()
 	})
 	return nil
 }
 
-// pin fixes the words that stand for a key's state at the start, and then begins.
-func (b *blocker) pin(waits []command.Wait) {
-	at := slices.IndexFunc(waits, func(w command.Wait) bool { return w.Pin != nil })
-	if at < 0 {
+// pin fixes the words that stand for the keys' state at the start, all by one read, and then begins.
+func (b *blocker) pin() {
+	waits := slices.DeleteFunc(slices.Clone(b.block.Waits), func(w command.Wait) bool { return w.Pin == nil })
+	if len(waits) == 0 {
 		b.start()
 		return
+	} else if b.shared.Backend.Format() < cluster.Format7 {
+		waits = waits[:1]
 	}
-	b.ask(op{hash: cluster.Hash(waits[at].Key)}, waits[at].Pin, func(reply []byte) bool {
-		word, err := command.Reply(reply)
-		b.args[waits[at].PinAt] = bytes.Clone(word.Text)
+	var failure error
+	o, read := readOfPins(waits)
+	b.ask(o, read, func(reply []byte) bool {
+		words, err := command.Reply(reply)
+		if len(waits) == 1 && err == nil {
+			words.Items = []resp.Value{words}
+		}
+		for i, word := range words.Items {
+			b.args[waits[i].PinAt], failure = bytes.Clone(word.Text), cmp.Or(failure, word.Err())
+		}
 		return err == nil
 	}, func() {
-		var err error
-		if b.block, err = b.spec.Block(b.args); err != nil {
-			b.finish(nil, err)
+		if failure == nil {
+			b.block, failure = b.spec.Block(b.args)
+		}
+		if failure != nil {
+			b.finish(nil, failure)
 		} else {
-			b.pin(waits[at+1:])
+			b.pin()
 		}
 	})
+}
+
+func readOfPins(waits []command.Wait) (op, command.Args) {
+	var on tags
+	reads := make([][]byte, len(waits))
+	for i, w := range waits {
+		on.add(command.LookupQueued(w.Pin[0]), w.Pin)
+		reads[i] = command.Append(nil, w.Pin...)
+	}
+	if len(waits) == 1 {
+		return op{hash: on.first()}, waits[0].Pin
+	}
+	return op{hash: on.first(), others: on.others}, command.Transaction(nil, reads)
 }
 
 // start spares an idle shard the write. It goes behind those that wait already, or else looks first if the keys are likely
@@ -141,6 +166,8 @@ func (b *blocker) send(args command.Args, ifNil func()) {
 	// A call on one tag gets to its leader before the line's next watch. Any other may not, until it is answered.
 	if b.pipe.send(); o.others == nil && b.pipe.inFlight > 0 {
 		b.shared.lines.Leave(&b.seat)
+	} else {
+		b.shared.lines.Sent(&b.seat)
 	}
 }
 

@@ -94,7 +94,7 @@ func newItem(owners cluster.Map, format cluster.Format, r *Request) *item {
 	}
 	db := r.DB
 	for i, args := range r.Commands {
-		p := placed{db: db, args: args, spec: command.Lookup(args[0])}
+		p := placed{db: db, args: args, spec: command.LookupQueued(args[0])}
 		keys, step := p.spec.KeysIn(args)
 		if len(keys)%step != 0 {
 			keys = keys[:1] // whose shard says that the command is wrong

@@ -58,6 +58,9 @@ type line struct {
 	takes int
 	// coming counts those that it has called, and whose commands have yet to get to the leader. It has a watch unless there are any.
 	coming int
+	// things are left of those that the last watch found. Nobody is called for them until the seat that has the turn has sent its command.
+	things int
+	turn   *Seat
 	// promised means that the leader keeps things for it until its next watch.
 	promised bool
 	// emptyAt is when the latest command began that found nothing there.
@@ -97,7 +100,7 @@ func New(o Options) *Lines { return &Lines{options: o, lines: map[string]*line{}
 
 // Sight is what the lines know of all of some keys.
 type Sight struct {
-	// Watched means that no leader has said that they have anything, and Awaited that others wait for them.
+	// Watched means that no leader has said that they have anything, and Awaited that others wait for one of them, or are on their way to it.
 	Watched, Awaited bool
 	// EmptyAt is a time after which each has been found empty, or zero.
 	EmptyAt time.Duration
@@ -107,13 +110,14 @@ type Sight struct {
 func (ls *Lines) Look(keys []Key) Sight {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	sight := Sight{Watched: true, Awaited: true}
+	sight := Sight{Watched: true}
 	for i := range keys {
 		l := ls.lines[string(keys[i].Body)]
 		if l == nil {
-			return Sight{}
+			sight.Watched, sight.EmptyAt = false, 0
+			continue
 		}
-		sight.Watched, sight.Awaited = sight.Watched && !l.promised, sight.Awaited && l.seats.Len() > 0
+		sight.Watched, sight.Awaited = sight.Watched && !l.promised, sight.Awaited || l.seats.Len()+l.coming > 0
 		if i == 0 || l.emptyAt < sight.EmptyAt {
 			sight.EmptyAt = l.emptyAt
 		}
@@ -181,15 +185,27 @@ func seatAt(e *list.Element) *Seat {
 
 // Leave takes a seat out of its lines, if it is in any. One that was called must not leave before
 // its command is on its way to the leader, or another would be called for the same thing.
-func (ls *Lines) Leave(s *Seat) {
+func (ls *Lines) Leave(s *Seat) { wake(ls.endTurn(s, true)) }
+
+// Sent lets the next seat be called, if this one has the turn.
+func (ls *Lines) Sent(s *Seat) { wake(ls.endTurn(s, false)) }
+
+func (ls *Lines) endTurn(s *Seat, leaves bool) (called []*Seat) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	ls.unseat(s)
-	if l := s.caller.Swap(nil); l != nil {
-		if l.coming--; l.coming == 0 {
-			ls.watch(l)
-		}
+	l := s.caller.Load()
+	if l == nil {
+		return nil
 	}
+	if l.turn == s {
+		l.turn = nil
+	}
+	if leaves {
+		s.caller.Store(nil)
+		l.coming--
+	}
+	return ls.callNext(l)
 }
 
 func (ls *Lines) unseat(s *Seat) {
@@ -223,28 +239,41 @@ func (ls *Lines) hear(l *line, r router.Result) {
 		ls.options.After(rest, func() { ls.hear(l, router.Result{}) })
 		return
 	}
-	for _, s := range ls.call(l, wire.ReadReady(r.Body)) {
-		s.Wake()
-	}
+	wake(ls.call(l, wire.ReadReady(r.Body)))
 }
 
-// call returns the first seats of a line, as many as it takes for some things.
-func (ls *Lines) call(l *line, things int) (called []*Seat) {
+// call takes in that a line's key has some things, and returns the seats to wake.
+func (ls *Lines) call(l *line, things int) []*Seat {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	for l.promised = things > 0; things > 0 && l.seats.Len() > 0; {
+	if l.promised, l.things = things > 0, things; things > 0 && l.seats.Len() > 0 {
+		takes := seatAt(l.seats.Front()).Takes
+		l.promised, l.things = takes > 0, max(things, takes)
+	}
+	return ls.callNext(l)
+}
+
+// callNext calls the first seats of a line, up to one that takes something. One that could take more than is left waits for the next watch.
+func (ls *Lines) callNext(l *line) (called []*Seat) {
+	for l.turn == nil && l.seats.Len() > 0 {
 		s := seatAt(l.seats.Front())
-		if len(called) > 0 && s.Takes > things { // their commands race, so it could take the others' share
+		if l.things < max(s.Takes, 1) {
 			break
 		}
 		ls.unseat(s)
 		s.caller.Store(l)
-		called, things = append(called, s), things-s.Takes
+		if called, l.things, l.coming = append(called, s), l.things-s.Takes, l.coming+1; s.Takes > 0 {
+			l.turn = s
+		}
 	}
-	if l.coming = len(called); l.coming == 0 {
+	if l.coming == 0 {
 		ls.watch(l)
-	} else if called[0].Takes == 0 {
-		l.promised = false
 	}
 	return called
+}
+
+func wake(seats []*Seat) {
+	for _, s := range seats {
+		s.Wake()
+	}
 }

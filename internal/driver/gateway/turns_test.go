@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+func farAway() distant {
+	return distant{commandtest.NewCluster(16), func(router.Call) time.Duration { return time.Second / 10 }}
+}
+
+func TestANewcomerLeavesTheJobToAWaiterThatHasBeenCalled(t *testing.T) {
+	for _, newcomer := range []string{"blpop jobs 0", "blpop jobs more 0"} {
+		far := farAway()
+		withClients(t, far.Cluster, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+			dialFar, stop := servePipesOver(t, far, Options{})
+			defer stop()
+			first := dialFar().block("blmove jobs working left right 5")
+			time.Sleep(time.Second)
+			dial().block("rpush jobs a").expect("1")
+			second := dialFar().block(newcomer)
+			first.expect("$a")
+			dial().block("rpush jobs b").expect("1")
+			second.expect("*[$jobs $b]")
+		})
+	}
+}
+
+func TestWaitersThatAreCalledTogetherGetTheirJobsInOrder(t *testing.T) {
+	var calls atomic.Int64
+	inOrder := distant{commandtest.NewCluster(4), func(router.Call) time.Duration { return time.Duration(calls.Add(1)) * time.Microsecond }}
+	withClients(t, inOrder, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		var waiters []*peer
+		push := []string{"rpush jobs"}
+		for i := range 32 {
+			waiters, push = append(waiters, dial().block("blpop jobs 0")), append(push, fmt.Sprint(i))
+		}
+		dial().block(strings.Join(push, " "))
+		for i, waiter := range waiters {
+			waiter.expect(fmt.Sprintf("*[$jobs $%d]", i))
+		}
+	})
+}
+
+func TestAWaitForStreamsPinsThemAllAtOneMoment(t *testing.T) {
+	for _, streams := range [][2]string{{"orders", "payments"}, {"{shop}orders", "{shop}payments"}} {
+		var calls atomic.Int32
+		far := distant{commandtest.NewCluster(16), func(router.Call) time.Duration { return time.Duration(min(calls.Add(1)-1, 1)) * time.Second / 10 }}
+		withClients(t, far.Cluster, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+			dialFar, stop := servePipesOver(t, far, Options{})
+			defer stop()
+			reader := dialFar().block(fmt.Sprintf("xread block 0 streams %s %s $ $", streams[0], streams[1]))
+			for _, id := range []string{" 1 f v", " 2 f v"} {
+				dial().block("multi", "xadd "+streams[0]+id, "xadd "+streams[1]+id, "exec")
+				time.Sleep(time.Second)
+			}
+			if got := reader.read().Items; len(got) != 2 || len(got[0].Items[1].Items) != len(got[1].Items[1].Items) {
+				t.Errorf("half a transaction: %v", got)
+			}
+			dial().block("set text x", "xread block 0 streams orders text $ $").expect("+OK", "-WRONGTYPE Operation against a key holding the wrong kind of value")
+		})
+	}
+}
+
+func TestOpenBugWaitersAcrossTagsRaceForWhichJobEachGets(t *testing.T) {
+	far := distant{commandtest.NewCluster(16), func(call router.Call) time.Duration {
+		return time.Duration(strings.Count(string(call.Body), "working")) * time.Second / 10
+	}}
+	var job string
+	withClients(t, far, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		first := dial().block("blmove jobs working left right 0")
+		dial().block("blpop jobs 0")
+		dial().block("rpush jobs a b")
+		job = string(first.read().Text)
+	})
+	if job != "a" {
+		t.Skipf("expected to fail: the first waiter got job %s (journal/bugs/newcomer-takes-a-waiters-job.md)", job)
+	}
+}
