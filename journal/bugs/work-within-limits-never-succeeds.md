@@ -1,4 +1,4 @@
-# Scripts within the limits never succeeded (open)
+# Scripts within the limits never succeeded
 
 **Found by** a model tester of client libraries, on real processes.
 
@@ -24,7 +24,16 @@
 
 **Test.** `TestATransactionIsChargedOnceForAScriptsSource`; `test/faults/evalsha_counts_its_source.py`.
 
-## What is left
+## A field of each of 1,000 large jobs
 
-BullMQ promotes up to 1,000 due jobs in one script, and reads one field of each. A small hash lies in its key's own row, which is fetched whole. So without a tag, 1,000 jobs of 14 kB pass the 12 MiB that a script may read across shards, at every fetch.
-A fix needs images with parts of rows, and changes that are staged as such. That was not built. `test/faults/bullmq_queue_stops_for_good.py` shows it.
+**How it showed.** BullMQ promotes up to 1,000 due jobs in one script, and reads one field of each. Without a tag, and with jobs of 14 kB, every fetch failed on the limit of 12 MiB. So the queue stopped for good.
+
+**Cause.** It was first put down to hashes that are fetched whole. A trace showed that the script needs only 110 kB of rows.
+A shard hands out what a run there reads, and when the image is too large to copy to each, they run *blind*, without other shards' rows. The jobs' names lie in another shard, so a blind run came to none.
+Each lap then served one shard of 64, while the rows that came on a guess filled the image.
+
+**Fix.** From format 7 the host names the single rows that it has lacked, and a shard that runs blind is also asked for those. A blind run that finds nothing no longer discards the shard's earlier rows.
+
+**Cost.** One more read for each such shard, in the same round.
+
+**Test.** `TestALoopReadsAFieldOfManyLargeHashes`; `test/faults/bullmq_queue_stops_for_good.py`.

@@ -14,6 +14,9 @@ import (
 // Commands on keys of several shards run beside the rows of one, with an image of the others'. If that lacks a row, the run is
 // thrown away, and the shard hands out those of its own rows that it has read. So the commands themselves say which rows must travel.
 
+// lookupBytes bounds the names of the single rows that a run reports as missed.
+const lookupBytes = 1 << 20
+
 // Run asks a shard to run a share's commands.
 type Run struct {
 	Proto resp.Proto
@@ -61,21 +64,34 @@ func runBeside(x *request, args Args) error {
 		m.shards[i].stamp = pendingStamp
 	}
 	m.here, m.standIns, m.echoes = here, allowance/standInBytes, echoes
+	lookups := 0
+	if x.Format >= cluster.Format7 {
+		lookups = min(allowance, lookupBytes)
+	}
 	return m.compute(x, write, replyLimit, args[4], func() []byte {
 		here.addCollections(versions, whole)
-		var gaps []Gap
-		lacking := map[uint64]bool{}
-		for _, miss := range m.misses {
-			if first := m.shardOf(rowHash(miss.Lo)).first; isHead(miss.Lo) || !lacking[first] {
-				gaps, lacking[first] = append(gaps, Gap{Span: rows.Span{Lo: miss.Lo}, By: miss.by}), lacking[first] || !isHead(miss.Lo)
-			}
-		}
+		gaps := m.gaps(lookups)
 		reply := codec.AppendBytes(codec.AppendUints(appendGaps(nil, gaps), uint64(here.needed), codec.Flag(here.needed > allowance)), here.rows)
 		for _, g := range gaps {
 			reply = codec.AppendUints(reply, uint64(g.By))
 		}
 		return reply
 	})
+}
+
+// gaps returns the keys that a run has missed, the first other row of each shard, and about some bytes of further lookups.
+func (m *image) gaps(room int) (gaps []Gap) {
+	lacking := map[uint64]bool{}
+	for _, miss := range m.misses {
+		g, first := Gap{Span: rows.Span{Lo: miss.Lo}, By: miss.by}, m.shardOf(rowHash(miss.Lo)).first
+		if !g.IsKey() && miss.scanned < 0 && room > 0 {
+			g.Hi, room = miss.Hi, room-len(miss.Lo)-len(miss.Hi)
+		}
+		if g.IsKey() || g.IsLookup() || !lacking[first] {
+			gaps, lacking[first] = append(gaps, g), lacking[first] || !g.IsKey()
+		}
+	}
+	return gaps
 }
 
 // beside reads the rows of the shard at which commands run, and gathers them for an image.

@@ -59,6 +59,9 @@ func (g *Gap) Hash() uint64 { return rowHash(g.Lo) }
 // IsKey reports whether it is a whole key that is missing, which Share.Fetch gets.
 func (g *Gap) IsKey() bool { return isHead(g.Lo) }
 
+// IsLookup reports, after a Run, whether it is one row of a collection, which a Page gets.
+func (g *Gap) IsLookup() bool { return len(g.Hi) > 0 }
+
 func appendGaps(dst []byte, gaps []Gap) []byte {
 	dst = codec.AppendUints(dst, uint64(len(gaps)))
 	for _, g := range gaps {

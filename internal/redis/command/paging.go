@@ -12,6 +12,7 @@ import (
 )
 
 // This file is for the upgrade from release ce999f9, which runs commands on an image alone, and fetches the rows that they lack page by page.
+// Later ones use a Page only for single rows, of shards that are too many for the commands to run at each.
 
 const (
 	// A scan gets scanGrowth times what it has passed, and leastScanBytes more.
@@ -73,7 +74,12 @@ func (p *Page) Add(g *Gap) {
 // Body returns a read that replies with an image, or with nil if the keys no longer have their versions. It waits for no lock.
 func (p *Page) Body(v Versions) []byte { return Body(Args{[]byte("_page"), v, p.wanted}) }
 
-// pageRows is "_page versions wanted".
+// BodyWithin is Body for as many of the gaps as fit in some bytes. It needs cluster.Format7.
+func (p *Page) BodyWithin(v Versions, allowance int) []byte {
+	return Body(Args{[]byte("_page"), v, p.wanted, strconv.AppendInt(nil, int64(allowance), 10)})
+}
+
+// pageRows is "_page versions wanted [allowance]".
 func pageRows(x *request, args Args) error {
 	if same, err := Versions(args[1]).hold(x, false); err != nil {
 		return err
@@ -81,16 +87,23 @@ func pageRows(x *request, args Args) error {
 		x.out = resp.RESP2.AppendNil(x.out)
 		return nil
 	}
-	p := piece{x: x}
+	p, allowance, limited := piece{x: x}, int64(0), false
+	if len(args) > 3 {
+		allowance, limited = resp.ParseInt(args[3])
+	}
 	for r := codec.NewReader(args[2]); r.More(); {
 		span, most := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(min(r.Uint(), MaxComputedBytes))
 		if !x.Span.Contains(span.Lo) || bytes.Compare(span.Hi, x.Span.Hi) > 0 {
 			return misrouted(x.Call)
 		}
+		before := p.encoded
 		if most == 0 {
 			p.addRow(span.Lo)
 		} else {
 			p.addRows(span, most)
+		}
+		if limited && int64(len(p.encoded)) > allowance {
+			return x.bulk(before)
 		}
 		if err := cmp.Or(p.exceeded(), malformedIf(r.Err())); err != nil {
 			return err

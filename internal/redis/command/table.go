@@ -346,7 +346,7 @@ func table() []group {
 			def("_peek", 2, internal, none, peek, "", ""),
 			def("_check", 3, internal, none, checkVersions, "", ""),
 			def("_fetch", 3, internal, none, fetchKeys, "", ""),
-			def("_page", 3, internal, none, pageRows, "", ""),
+			def("_page", -3, internal, none, pageRows, "", ""),
 			def("_compute", 5, internal, none, runPaged, "", ""),
 			def("_run", 5, internal, none, runBeside, "", ""),
 			def("_eval", -3, internal, none, evalNumbered, "", ""),

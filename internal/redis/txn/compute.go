@@ -204,6 +204,10 @@ func (c *computation) ran(at int, blind bool, reply []byte) {
 // noteLacking has the commands run at the shard of a gap. For a key that pays only if they keep coming to new ones of one tag.
 func (c *computation) noteLacking(g *command.Gap) {
 	p := c.partAt(g.Hash())
+	if piece := &c.image.pieces[p.index]; g.IsLookup() {
+		piece.lookups = cmp.Or(piece.lookups, &command.Page{})
+		piece.lookups.Add(g)
+	}
 	if (!g.IsKey() || (c.keyRounds > 0 && p.tags.has(g.Hash()))) && !slices.Contains(c.lacking, p.index) {
 		c.lacking = append(c.lacking, p.index)
 	}
@@ -229,7 +233,11 @@ func (c *computation) fill() {
 	}
 	asks := c.fetchMissed()
 	for i, at := range c.lacking { // only the first is sure to be needed
-		asks = append(asks, c.run(at, i > 0 && (i+1)*c.image.size() > copiesBytes))
+		blind := i > 0 && (i+1)*c.image.size() > copiesBytes
+		if asks = append(asks, c.run(at, blind)); blind && c.image.pieces[at].lookups != nil {
+			asks = append(asks, c.lookUp(at))
+		}
+		c.image.pieces[at].lookups = nil
 	}
 	if len(c.lacking) > 0 || c.paged {
 		c.laps++
@@ -246,6 +254,19 @@ func (c *computation) fill() {
 		c.host = c.image.mostNeeded(c.host)
 		c.round(c.fetchMissed(), c.lap)
 	})
+}
+
+// lookUp returns a call for the single rows that the host has lacked of a part. A blind run does not come to those that another shard's rows name.
+func (c *computation) lookUp(at int) ask {
+	allowance := max(c.room()*3/4-c.image.size(), 0) / 2 / len(c.lacking)
+	q := c.read(c.plan.parts[at], c.image.pieces[at].lookups.BodyWithin(c.visits[at].versions, allowance), func(reply []byte) {
+		if rows, ok := c.imageIn(reply); ok && c.result == nil {
+			c.image.addLooked(at, rows)
+			c.fits()
+		}
+	})
+	c.glance(&q)
+	return q
 }
 
 // chooseHelpers completes the parts at which the commands run next. If there is no room for more rows, it ends the attempt and reports false.

@@ -20,6 +20,9 @@ type image struct {
 type piece struct {
 	// keys are their own rows, and rows is what its latest run has handed out. Spare has rows that came on a guess.
 	keys, rows, spare []byte
+	// looked is how many bytes at the start of spare the host has asked for by name. Lookups are those that it lacks now, or nil.
+	looked  int
+	lookups *command.Page
 	// stored is the bytes of the keys' collections, and needed those that the commands are known to read.
 	stored, needed int
 	// large means that the commands have to run there for its rows, and short that not all those needed did fit.
@@ -42,7 +45,15 @@ func (m *image) replace(at int, c *command.Computed) {
 // guess takes in the rows of a run that had no other shard's.
 func (m *image) guess(at int, rows []byte) {
 	p := &m.pieces[at]
-	m.spare, p.spare = m.spare+len(rows)-len(p.spare), slices.Clone(rows)
+	if len(rows) > 0 {
+		m.spare, p.spare = m.spare+p.looked+len(rows)-len(p.spare), slices.Concat(p.spare[:p.looked], rows)
+	}
+}
+
+// addLooked takes in rows that the host has asked for.
+func (m *image) addLooked(at int, rows []byte) {
+	p := &m.pieces[at]
+	m.spare, p.looked, p.spare = m.spare+len(rows), p.looked+len(rows), slices.Concat(rows, p.spare)
 }
 
 func (m *image) dropRows() {

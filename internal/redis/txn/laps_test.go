@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,35 @@ func TestALoopOverManyUndeclaredKeysTakesFewRounds(t *testing.T) {
 			if keys := w.checkTotals(); keys != 0 {
 				t.Errorf("%d keys are left", keys)
 			}
+		})
+	}
+}
+
+// So BullMQ promotes the jobs that are due. Together they are larger than an image, but it reads little of each.
+func TestALoopReadsAFieldOfManyLargeHashes(t *testing.T) {
+	const script = `local ids = redis.call('zrange', KEYS[1], 0, -1)
+		redis.call('zrem', KEYS[1], unpack(ids))
+		for _, id in ipairs(ids) do
+			if not redis.call('hget', id, 'priority') then redis.call('lpush', KEYS[2], id) end
+			redis.call('hset', id, 'delay', 0)
+		end
+		return redis.call('llen', KEYS[2])`
+	for _, c := range []struct{ shards, bytes int }{{64, 14_000}, {256, 40_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, c.shards)
+			for i := range 1000 {
+				w.want(one("hset", fmt.Sprint("bull:receipts:", i), "data", strings.Repeat("x", c.bytes), "delay", "500"), "2")
+				w.want(one("zadd", "delayed", fmt.Sprint(i), fmt.Sprint("bull:receipts:", i)), "1")
+			}
+			w.want(one("hset", "bull:receipts:700", "priority", "1"), "1")
+			w.fault = func(router.Call, *wire.Step) (bool, error) { time.Sleep(time.Millisecond); return false, nil }
+			began := time.Now()
+			w.want(one("eval", script, "2", "delayed", "wait"), "999")
+			if rounds := time.Since(began).Milliseconds(); rounds > 25 {
+				t.Errorf("it took %d rounds on %d shards", rounds, c.shards)
+			}
+			w.want(one("hincrby", "bull:receipts:999", "delay", "1"), "1")
+			w.checkTotals()
 		})
 	}
 }
