@@ -8,8 +8,11 @@
 
 **Fix.** Every change begins at once, and they are confirmed in order (`pubsub.Change`). A gateway's later writes to an exchange wait for the write that carries a new subscription.
 
-**Still open.** A message can overtake an unconfirmed `SUBSCRIBE` if it comes through another gateway or from a script, or if the subscription's first write fails in a stall.
+Celery reads a result's key before it waits for the message, which has the same name. That read now waits until its gateway's subscription has taken effect. So it finds the result, or gets the message, wherever that is published.
+
+**Still open.** A message can overtake an unconfirmed `SUBSCRIBE` if it comes through another gateway or from a script, or if the subscription's first write fails in a stall. Celery meets that only if its two connections use different gateways.
+An exchange cannot count a subscriber that it has not heard of. To keep every unheard message for such a one, and to hand it out by the clocks, was weighed and not built: a subscriber could then get a message from before its `SUBSCRIBE`.
 
 **Cost.** A `PUBLISH` waits for up to two writes while a client of its gateway subscribes at the same exchange. That was not measured.
 
-**Test.** `TestChangesOfSubscriptionsDoNotQueueBehindEachOther` took 7 rounds, and now at most 2. `TestAMessageDoesNotOvertakeASubscribeAtItsGateway`, `celery_result_hangs.py`, and for what is open, `TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway`.
+**Test.** `TestChangesOfSubscriptionsDoNotQueueBehindEachOther` took 7 rounds, and now at most 2. `TestAMessageDoesNotOvertakeASubscribeAtItsGateway`, `TestCeleryFindsAResultInItsKeyOrOnItsChannel`, `celery_result_hangs.py`, and for what is open, `TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway`.

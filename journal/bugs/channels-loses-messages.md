@@ -6,6 +6,7 @@
 
 **Cause.** By reading, a consumer that ends cancels the process's shared `BZPOPMIN`. That is a saved write here, so the library's race lasts longer.
 
-**Fix.** Not tried.
+**Fix.** None was built. A pop that is in the log cannot be called back when its client closes. To push the message again was weighed: other clients would see it go and return, which is a rolled-back value,
+and a client that has only closed its sending side still reads its job, so that would run twice.
 
 **Test.** `channels_loses_messages.py`.

@@ -6,10 +6,12 @@
 
 **Cause.** A failed `WATCH` dooms the connection's next `EXEC`. redis-py sends no `UNWATCH` after a `WATCH` that failed, so the doom goes back to the pool.
 
-**Fix.** None. A client that ignores the error and goes on to `MULTI` sends the same bytes, after any pause, as the pool's next caller. The first must be refused, or it commits unguarded. So the second is too.
+**Fix.** redis-py names itself, and raises the error, so its caller has left the transaction. Its first `WATCH` dooms nothing, unless more input was behind it.
+
+**What is left.** No rule can serve a driver that is not known. A client that ignores the error and goes on to `MULTI` sends the same bytes, after any pause, as the pool's next caller. The first must be refused, or it commits unguarded. So the second is too.
 
 **What else was tried.** Nothing was built. Closing the connection would clear a pool, but ioredis reconnects and runs the transaction without its `WATCH`.
 
 **Cost.** One transaction fails cleanly for each such connection.
 
-**Test.** `TestOpenBugAFailedWatchAbortsTheNextCallersTransaction`.
+**Test.** `TestAFailedWatchOfRedisPyDoomsNoLaterCaller`, and for what is left, `TestOpenBugAFailedWatchAbortsTheNextCallersTransaction`.

@@ -8,7 +8,9 @@
 
 **Fix.** The table of commands marks those that may go through a whole collection. A second slow call with one of them ends the haste again.
 
-**What is left.** Slow scripts and transactions, and small requests with large replies on a thin link, are still taken for stalls. The error is honest, and they work one at a time.
+redis-py, node-redis and ioredis name themselves, and send no pipeline again while its replies keep coming. So no slow call shortens their holds (`TestSlowScriptsAreServedToADriverThatTimesEachReply`).
+
+**What is left.** With other drivers, slow scripts and transactions, and small requests with large replies on a thin link, are still taken for stalls. The error is honest, and they work one at a time.
 
 **What else was tried.** Nothing was built. A stall need not take a second attempt: a leader that waits for paused followers looks to the gateway like one that computes. Only the node could say which, in a new field of its reply.
 Undoing `6637f75`, or marking scripts too, would let a client that resends count twice after two stalls, which is worse than an error.

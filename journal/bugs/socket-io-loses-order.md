@@ -6,6 +6,7 @@
 
 **Cause.** The adapter relies on the order of messages on several channels, which lie at different exchanges.
 
-**Fix.** Not tried. An adapter `key` with a hash tag should avoid it, which was not tried either.
+**Fix.** None was built. Two messages of one train are saved at the same moment, and nothing stored says which was first. Each would have to name its publisher's earlier ones, and a subscriber's gateway would hold it back
+until their exchanges had answered. So one stalled shard would hold up every channel. With the adapter's `key` set to `{socket.io}`, one run lost and swapped none.
 
 **Test.** `socket_io_loses_order.py`.

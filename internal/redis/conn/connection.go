@@ -178,7 +178,8 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		}
 		if err = checkLabel(string(args[2]), args[3]); err == nil {
 			c.relabel(set)
-			c.libraries = librariesOn(c.pipe.labels.Load().library)
+			driver := c.pipe.labels.Load().library
+			c.libraries, c.pipe.habits = librariesOn(driver), habitsOf(driver)
 		}
 		return okReply, err
 	case "info":

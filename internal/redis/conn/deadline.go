@@ -53,16 +53,16 @@ func (p *pipeline) noteFailure(l *lane) {
 
 // noteTime takes in how long a lane's call or batch took. Large ones, and those of a connection whose calls
 // are often slow, are no stalls: the next may need as long, and would fail for no fault. More stalls in one pipeline do not make them often,
-// but a second slow call that may have gone through a whole collection does.
+// but a second slow call that may have gone through a whole collection does. A driver's habits go before those guesses.
 func (p *pipeline) noteTime(l *lane, took time.Duration) {
-	if took < stallTime {
+	if took < stallTime || p.habits.bearsPipelines {
 		return
 	}
 	h, size, bulk := &p.haste, 0, false
 	for _, o := range l.ops[:l.sent] {
 		size, bulk = size+len(o.body), bulk || command.IsBulk(o.command)
 	}
-	exception := size <= lightBytes && (h.slow == 0 || l.sentAt-h.slow > p.shared.WriteHold)
+	exception := size <= lightBytes && (h.slow == 0 || l.sentAt-h.slow > p.shared.WriteHold || (p.habits.timesPipelines && !bulk))
 	switch h.slow = l.sentAt + took; {
 	case exception:
 		h.stall = h.slow

@@ -98,6 +98,7 @@ type pipeline struct {
 	host   Host
 	id     int64
 	labels atomic.Pointer[labels]
+	habits habits
 	now    time.Duration
 	in     *input
 	// at is a place in the input that is not after the ops being added.

@@ -117,7 +117,7 @@ func (c *session) enqueue(o op, then func()) {
 		o.persists, o.ordered = true, true
 	}
 	o.behindFence = c.shared.fences.standing(c.pipe.fence)
-	if lifted := c.pipe.fencesOn(o.hash, o.others, o.write); lifted != nil {
+	if lifted := c.pipe.fencesOn(&o); lifted != nil {
 		c.enqueueAfter(lifted, o, then)
 	} else {
 		c.add(o, then)
@@ -133,7 +133,8 @@ func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
 	if o.write && !o.patient && c.pipe.company == 1 && !c.reader.Midway() {
 		c.pausedUntil = began + c.shared.WriteHold
 	}
-	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {
+	leaves := func() bool { return o.persists && !o.write && (c.pipe.hungUp || c.pipe.in.closed) } // since a subscription can take for ever
+	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) || leaves() }, func() {
 		if !lifted() {
 			o.refusal = errFenced
 		}

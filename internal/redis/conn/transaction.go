@@ -157,7 +157,11 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 
 // watched takes in the outcome of a WATCH.
 func (c *session) watched(args command.Args, tokens [][]byte, err error) ([]byte, error) {
-	if err != nil || c.tx.doomed {
+	if err != nil && c.pipe.habits.raises && !c.pipe.in.pending() && len(c.tx.tokens) == 0 && !c.tx.doomed {
+		c.endTransaction()
+		c.add(op{refusal: readFailure(err)}, nil)
+		return nil, nil
+	} else if err != nil || c.tx.doomed {
 		digest := sha256.Sum256(command.Append(nil, args[1:]...))
 		sound := !c.tx.doomed || c.tx.failedWatch == digest
 		if err != nil {

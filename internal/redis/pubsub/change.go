@@ -3,6 +3,7 @@ package pubsub
 import (
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -47,6 +48,7 @@ func (s *Subscriber) join(t command.Topic) *subscription {
 	h, exchanges := s.hub, t.Exchanges()
 	h.made++
 	sub := &subscription{Topic: t, subscriber: s, number: h.made, members: make([]member, len(exchanges))}
+	sub.lift = h.options.Pending(cluster.Hash([]byte(t.Name)))
 	s.all[sub], h.subscribed = true, h.subscribed+sub.bytes()
 	for i, exchange := range exchanges {
 		sub.members[i].subscription = sub

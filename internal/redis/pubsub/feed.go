@@ -114,7 +114,10 @@ func (m *member) become(next stage) {
 	}
 	if was.moving() {
 		if m.moving--; m.moving == 0 {
-			s.hub.wake(s)
+			if s.hub.wake(s); m.lift != nil {
+				m.lift()
+				m.lift = nil
+			}
 		}
 	}
 	if next == gone {

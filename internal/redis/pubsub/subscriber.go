@@ -53,6 +53,8 @@ type subscription struct {
 	// refused means that an exchange had no room for it.
 	confirmed, refused bool
 	endedBy            *Change
+	// lift is from Options.Pending, or nil.
+	lift func()
 }
 
 func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(s.Name)) }

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+)
+
+func (p *peer) as(driver string) *peer {
+	p.do("client", "setinfo", "lib-name", driver)
+	return p
+}
+
+func TestAPipelineOfGoRedisIsAnsweredInTimeOnASlowConnection(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, beforeTrains(taking(1200*time.Millisecond)), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		p := dial().as("go-redis(,go1.26)")
+		time.Sleep(time.Second)
+		p.do("incr", "earlier")
+		began := time.Now()
+		p.send("incr a", "incr b", "incr c")
+		if p.expect("1", "1", "-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestSlowScriptsAreServedToADriverThatTimesEachReply(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		p := dial().as("redis-py")
+		time.Sleep(time.Second)
+		p.send(numbered(6*runOps, "eval return(1) 1 {t}k%d")...)
+		p.expect(slices.Repeat([]string{"1"}, 6*runOps)...)
+	})
+}
+
+func TestAFailedWatchOfRedisPyDoomsNoLaterCaller(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		backend := &absent{Backend: commandtest.NewCluster(1)}
+		dial, stop := servePipesOver(t, backend, Options{})
+		defer stop()
+		p := dial().as("redis-py")
+		backend.away.Store(true)
+		p.send("watch a", "multi", "incr b", "exec")
+		p.expect("-NOTAPPLIED", "+OK", "+QUEUED", "-EXECABORT")
+		p.send("watch a")
+		p.expect("-NOTAPPLIED")
+		backend.away.Store(false)
+		time.Sleep(time.Minute) // in a pool
+		p.send("multi", "incr b", "exec")
+		p.expect("+OK", "+QUEUED", "*[1]")
+	})
+}
+
+// Its get() does not await the confirmation. It reads the result's key once, and then waits for the message.
+func TestCeleryFindsAResultInItsKeyOrOnItsChannel(t *testing.T) {
+	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
+		sub := dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
+		dialSlow().as("redis-py").block("get celery-task-meta-1").expect("nil")
+		dial().block("set celery-task-meta-1 done", "publish celery-task-meta-1 done").expect("+OK", "1")
+		sub.expect("*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]")
+	})
+}
