@@ -47,12 +47,13 @@ func (c *Cluster) run(call router.Call) {
 		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
 	} else {
 		riders := txns.Riders(step)
-		moved := s.turns.Take(step, 0) || slices.ContainsFunc(riders, s.txns.Awaits)
+		moved := s.turns.Take(step, clock()) || slices.ContainsFunc(riders, s.txns.Awaits)
 		for i := range riders {
 			c.step(id, now, &riders[i], nil)
 		}
 		if s.turns.Holds(step) {
 			s.Last.Blocked = eval.AllLocks
+			time.AfterFunc(router.DefaultHold, func() { c.expireMarks(id) })
 		} else {
 			reply = c.step(id, now, step, riders)
 		}
@@ -68,6 +69,21 @@ func (c *Cluster) run(call router.Call) {
 	if c.forward(id); !blocked {
 		call.Done(router.Result{Body: reply})
 	}
+	for _, call := range again {
+		c.run(call)
+	}
+}
+
+func clock() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// expireMarks frees the calls that wait behind a mark whose removal was lost.
+func (c *Cluster) expireMarks(id cluster.ShardID) {
+	var again []router.Call
+	c.locks[id].Lock()
+	if c.shards[id].turns.Expire(clock()) {
+		again, c.blocked[id] = c.blocked[id], nil
+	}
+	c.locks[id].Unlock()
 	for _, call := range again {
 		c.run(call)
 	}
