@@ -86,7 +86,7 @@ def story():
         lib.system(*ruby, "-e", f"{list(numbers)}.each {{ |n| Cook.perform_async(n) }}")
     enqueue(BACKLOG)
     workers = {"Celery": start("Celery", sys.executable, "-m", "celery", "-A", "workers_go_on", "worker", "--concurrency=1"),
-               "RQ": start("RQ", sys.executable, "-c", "import workers_go_on, rq.cli; rq.cli.main()", "worker", "--url", url),
+               "RQ": start("RQ", sys.executable, "-c", "import workers_go_on, rq.cli; rq.cli.main()", "worker", "--verbose", "--url", url),
                "BullMQ": start("BullMQ", "node", "-e", BULLMQ),
                "Sidekiq": start("Sidekiq", ruby[0], "-rsidekiq/cli", "-e", "Sidekiq::CLI.instance.tap(&:parse).run", "--", *ruby[1:])}
     workers["Celery"].ends_by = signal.SIGTERM  # or its child would stay
@@ -118,9 +118,9 @@ def story():
         done = lib.within(70, lambda: ended() or not missing())
         lib.expect(done and not ended(), f"these jobs never ran: {missing()}, and these workers have exited: {ended()}")
     await_jobs(BACKLOG, lambda: {"Sidekiq": SIDEKIQ_THREADS, "BullMQ": client.insist("LLEN", "bull:orders:active")})
-    # A worker that loses its connection with a job in hand may drop that, on Valkey too.
+    # A worker that loses its connection with a job in hand may drop that, or exit, on Valkey too.
     lib.need(lib.within(60, lambda: client("EXISTS", "unacked", "queue:default", "bull:orders:wait") == 0 and
-                        [w.get_state() for w in rq.Worker.all(redis.from_url(url))] == ["idle"]), "the workers do not come to rest")
+                        "Starting BLMOVE" in open("RQ.log").readlines()[-1]), "the workers do not come to rest")
     server.terminate()
     server.wait()
     serve()

@@ -32,6 +32,7 @@ const Format6 Format = 6
 // Format7 is the first format that release 92107043 does not read. Whatever that release would
 // refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
 //
+//   - the allowance of the command _page
 //   - an exchange's place within one entry's keyspace events
 //   - the count of writes in a listener's bell, and an exchange's row for dropped events
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
