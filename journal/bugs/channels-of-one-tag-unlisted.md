@@ -1,4 +1,4 @@
-# `PUBSUB CHANNELS` fails at 360 kB of names with one tag (open)
+# `PUBSUB CHANNELS` failed at 360 kB of names with one tag
 
 **Found by** a model tester, on real processes of `92107043`.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each exchange gets a 64th of that limit, and one tag has one exchange.
 
-**Fix.** Not tried. The exchanges would have to be read in pages, against one total.
+**Fix.** An exchange that has more than its share is asked again for all, one at a time, against one total.
 
-**Test.** `channels_of_one_tag_unlisted.py`.
+**Cost.** Such an exchange is read twice. On a node of 0.8 the command still fails.
+
+**Test.** `TestManyChannelsOfOneTagAreListed`, and `channels_of_one_tag_unlisted.py`.

@@ -1,11 +1,13 @@
-# redis-py cannot `publish()` on the cluster port (open)
+# redis-py could not `publish()` on the cluster port
 
 **Found by** a model tester, on real processes of `92107043`.
 
 **How it showed.** `RedisCluster.publish()` always raises an error.
 
-**Cause.** By reading, it finds the channel by the flag `pubsub`, which `COMMAND` does not give.
+**Cause.** It finds the channel by the flag `pubsub`, which `COMMAND` did not give.
 
-**Fix.** Not tried.
+**Fix.** `COMMAND` gives it to the commands that publish and subscribe, as Valkey does.
 
-**Test.** `cluster_publish_refused.py`.
+**Cost.** None.
+
+**Test.** `TestCommandsOfPubSubHaveItsFlag`, and `cluster_publish_refused.py`.

@@ -11,6 +11,8 @@
 **What else was tried.** Nothing was built. The only other reply is a closed connection. This version sends no name of its library, so the gateway would have to close it for every client.
 That fails all other callers on a shared connection, and makes several libraries [send their writes again](resent-write-applies-twice.md).
 
+The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.py`). But there such a transaction has never applied, so this stays open.
+
 **Cost.** None.
 
 **Test.** `test/faults/phpredis_hides_errors.py`, which is expected to fail. `phpredis_reads_wait.py` has its reads, which pass. Both need `php` and `php-redis`.

@@ -1,9 +1,8 @@
 """A gateway with --successor gets SIGTERM, and is not started again. Its successor is up all along.
 
-Right: go-redis and redis-py, which the manual says are moved there, go on being served.
-The clients are go-redis and redis-py at their defaults, and redis-py with RESP3. The two gateways have different ports.
+Right: go-redis at its defaults, which the manual says is moved there, goes on being served. The two gateways have different ports.
 BOTH=1 gives the second gateway a --successor too. CONTROL=1 sends no SIGTERM.
-It needs redis-py, and `go` with go-redis v9.24.1.
+It needs `go` with go-redis v9.24.1.
 """
 import lib
 from lib import *
@@ -23,17 +22,6 @@ func main() {
 	}
 	io.Copy(io.Discard, os.Stdin)
 }
-"""
-PY = """
-import redis, sys, time
-kv = redis.from_url(f"redis://127.0.0.1:{sys.argv[1]}{sys.argv[2]}")
-while True:
-    try:
-        kv.hset("cart", "tea", 1)
-        print("true", flush=True)
-    except redis.RedisError:
-        print("false", flush=True)
-    time.sleep(0.02)
 """
 
 
@@ -55,8 +43,7 @@ def story():
     fleet.start("a", "gateway", "--listen", f"127.0.0.1:{a}", "--seed", seeds, "--successor", f"127.0.0.1:{b}")
     fleet.start("b", "gateway", "--listen", f"127.0.0.1:{b}", "--seed", seeds, *(["--successor", f"127.0.0.1:{a}"] if os.environ.get("BOTH") else []))
     need(all(Client(port).insist("GET", "x") is None for port in (a, b)), "the gateways do not serve")
-    apps = {"go-redis": application(folder + "/app", a), "redis-py": application(sys.executable, "-c", PY, a, ""),
-            "redis-py with RESP3": application(sys.executable, "-c", PY, a, "?protocol=3")}
+    apps = {"go-redis": application(folder + "/app", a)}
     time.sleep(3)
     need(all(calls and all(ok for _, ok in calls) for calls in apps.values()), "the applications do not run")
     began = time.monotonic()

@@ -29,6 +29,19 @@ func TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor(t *testing.T) {
 	}
 }
 
+// go-redis gives up its move if the successor refuses that request.
+func TestAGatewayWithoutASuccessorTakesMoversAndSendsThemNowhere(t *testing.T) {
+	addr, stop := start(t, commandtest.NewCluster(1), Options{})
+	p := dial(t, addr)
+	p.do("hello", "3")
+	if err := p.do("client", "maint_notifications", "on").Err(); err != nil {
+		t.Fatal(err)
+	}
+	p.do("client", "setinfo", "lib-name", "go-redis")
+	stop()
+	p.expectClosed()
+}
+
 // unanswering ends a call only once it is given up, and not even then if it is a step of a transaction.
 type unanswering struct {
 	Backend

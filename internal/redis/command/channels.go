@@ -3,8 +3,10 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -96,13 +98,29 @@ func (k Keyspace) Topics(kind TopicKind, pattern []byte) (Args, error) {
 	if kind == Pattern {
 		found = found[:1]
 	}
-	err := inParallel(len(found), func(i int) error {
-		v, err := k.Ask(cluster.Point(cluster.Hash(exchangeTags[i])), false, Args{[]byte("_topics"), exchangeTags[i], {byte(kind)}, pattern})
+	var size atomic.Int64
+	ask := func(i int, share ...[]byte) error {
+		v, err := k.Ask(cluster.Point(cluster.Hash(exchangeTags[i])), false, append(Args{[]byte("_topics"), exchangeTags[i], {byte(kind)}, pattern}, share...))
 		for _, name := range v.Items {
-			found[i] = append(found[i], name.Text)
+			if found[i] = append(found[i], name.Text); size.Add(int64(len(name.Text))) > MaxReplyBytes {
+				return ErrReplySize
+			}
+		}
+		return err
+	}
+	crowded := make([]bool, len(found))
+	err := inParallel(len(found), func(i int) error {
+		err := ask(i)
+		if crowded[i] = errors.Is(err, ErrReplySize); crowded[i] {
+			return nil
 		}
 		return err
 	})
+	for i := 0; i < len(found) && err == nil; i++ { // one at a time, since each may fill a reply
+		if crowded[i] {
+			err = ask(i, []byte("all"))
+		}
+	}
 	return slices.SortedFunc(slices.Values(slices.Concat(found...)), bytes.Compare), err
 }
 
@@ -133,7 +151,7 @@ func countAudience(x *request, args Args) error {
 	return cmp.Or(e.err, e.channels.err())
 }
 
-// listTopics is "_topics tag kind pattern". Each exchange has its share of a reply.
+// listTopics is "_topics tag kind pattern [all]". An exchange has its share of a reply, or all of one.
 func listTopics(x *request, args Args) error {
 	if x.Parked {
 		return errUncounted
@@ -141,12 +159,15 @@ func listTopics(x *request, args Args) error {
 	e := openExchange(x, cluster.Hash(args[1]))
 	var names Args
 	var audiences []audience
-	size := 0
+	size, limit := 0, MaxReplyBytes/Exchanges
+	if len(args) > 4 {
+		limit = MaxReplyBytes
+	}
 	add := func(name []byte, a audience) bool {
 		if x.match(args[3], name) {
 			names, audiences, size = append(names, bytes.Clone(name)), append(audiences, bytes.Clone(a)), size+len(name)
 		}
-		return size <= MaxReplyBytes/Exchanges
+		return size <= limit
 	}
 	if bytes.Equal(args[2], []byte{byte(Pattern)}) {
 		e.eachPattern(add)
@@ -156,7 +177,7 @@ func listTopics(x *request, args Args) error {
 			return !ofKind || add(name, a)
 		})
 	}
-	if size > MaxReplyBytes/Exchanges {
+	if size > limit {
 		return ErrReplySize
 	}
 	heard := names[:0]

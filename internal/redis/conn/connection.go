@@ -203,10 +203,10 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		if !on && !command.Is(args[2], "off") {
 			return nil, command.ErrSyntax
 		}
-		if on && (c.shared.Successor == "" || c.proto != resp.RESP3 || c.mode == clusterMode) {
-			return nil, command.Errorf("maintenance notifications need RESP3 and the usual port of a gateway with --successor")
+		if on && (c.proto != resp.RESP3 || c.mode == clusterMode) {
+			return nil, command.Errorf("maintenance notifications need RESP3 and the usual port")
 		}
-		c.movable = on
+		c.movable = on && c.shared.Successor != "" // a successor must take the request too, or go-redis gives up its move
 		return okReply, nil
 	}
 	return nil, err

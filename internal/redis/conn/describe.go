@@ -112,6 +112,9 @@ func appendCommandInfo(out []byte, proto resp.Proto, spec *command.Spec) []byte 
 	if spec.MayBlock() {
 		flags = append(flags, "blocking")
 	}
+	if spec.Group == "pubsub" && spec.Name != "pubsub" {
+		flags = append(flags, "pubsub")
+	}
 	keys := spec.Keys
 	if keys.Streams || keys.Channel || (keys.Count > 0 && keys.First > keys.Count) {
 		keys = command.KeyRange{} // none has a fixed place
