@@ -1,4 +1,4 @@
-# A newcomer took a waiter's job, and waiters got theirs out of order (open in part)
+# A newcomer took a waiter's job, and waiters got theirs out of order
 
 **Found by** a model tester, on real processes, on the way to 0.9. Release 0.8 does the same.
 
@@ -8,8 +8,6 @@
 
 **Fix.** A command goes behind the others if anybody waits for one of its keys, or has been called for it. A waiter is called only once the one before it has sent its try.
 
-**What else was tried.** Only weighed: to await each try's reply. Tries across tags then would not race for which job each gets, but a gateway would serve one such waiter in each round trip. Each of them gets a job either way.
-
 **Cost.** Waiters for one push are woken in turn, and not at once. Their tries are still under way together. A command with one awaited key learns of its other keys by a watch, which is one round trip more.
 
-**Test.** `TestANewcomerLeavesTheJobToAWaiterThatHasBeenCalled` and `TestWaitersThatAreCalledTogetherGetTheirJobsInOrder` failed before. `newcomer_takes_a_waiters_job.py`. `TestOpenBugWaitersAcrossTagsRaceForWhichJobEachGets` shows what is left.
+**Test.** `TestANewcomerLeavesTheJobToAWaiterThatHasBeenCalled` and `TestWaitersThatAreCalledTogetherGetTheirJobsInOrder` failed before. `newcomer_takes_a_waiters_job.py`. `TestASlowTryAcrossTagsKeepsItsTurn` shows that tries need not await each other's replies.

@@ -68,18 +68,15 @@ func TestAWaitForStreamsPinsThemAllAtOneMoment(t *testing.T) {
 	}
 }
 
-func TestOpenBugWaitersAcrossTagsRaceForWhichJobEachGets(t *testing.T) {
+func TestASlowTryAcrossTagsKeepsItsTurn(t *testing.T) {
 	far := distant{commandtest.NewCluster(16), func(call router.Call) time.Duration {
 		return time.Duration(strings.Count(string(call.Body), "working")) * time.Second / 10
 	}}
-	var job string
 	withClients(t, far, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
 		first := dial().block("blmove jobs working left right 0")
-		dial().block("blpop jobs 0")
+		second := dial().block("blpop jobs 0")
 		dial().block("rpush jobs a b")
-		job = string(first.read().Text)
+		first.expect("$a")
+		second.expect("*[$jobs $b]")
 	})
-	if job != "a" {
-		t.Skipf("expected to fail: the first waiter got job %s (journal/bugs/newcomer-takes-a-waiters-job.md)", job)
-	}
 }
