@@ -7,9 +7,7 @@
 | `carryLargeValue` | With six members, the slowest link is a fifth faster | Seed 9100004426. The value then needs 3.3 s of the hold, as with five |
 | The simulated cloud's notices | They are lasting | The real ones [now are](../bugs/late-reclaim-undoes-the-rescue.md). The tests of false alarms send their own, which are not |
 | `TestWatchTellsOnlyOfChanges` | It expects a notice that came ahead of its time to be lasting | The same |
+| The plant "a leader has the last copy that stays deleted" | `checkDisposal` must catch it | That fails at the deletion, before the story's own check |
 
-A check of every deletion was built and is not in the simulation, since its runs with all seeds and all plants did not end in time. It failed a node that gave up a copy, or a child's rows in one,
-unless another copy had been on a machine without a notice since the verdict was sent. It caught two of the three planted deletions of a last copy.
-Nothing checks on each step that links and room suffice: the bound is still asked once a second, and only without unannounced faults.
-
-A check that judges every deletion of a copy by the true disks waits in [`judging-deletions.patch`](../judging-deletions.patch). It passed all seeds, and catches two of three planted deletions. The full run of the plants did not finish with it.
+`checkDisposal` is new, and judges every deletion in every seed. It does not judge one while another copy lasts, so it passes an anchor that drops a child's rows beside sound voters.
+It also misses the planted bug of a planner that deletes the last copy, which only that story catches. Nothing checks on each step that links and room suffice: the bound is still asked once a second, and only without unannounced faults.

@@ -47,7 +47,7 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/leader.go", "shortenCatchUps(l)", ""}},
 	{"no spare copy gives way to a salvage", []catcher{{"core/planner", "^TestSpareCopiesGiveUpTheirRoomToASalvage$", "no machine has room"}},
 		edit{"core/planner/shelter.go", "if len(able) > 0 {", "if false {"}},
-	{"a leader has the last copy that stays deleted", []catcher{simulated("TestAReplacedVoterKeepsTheOnlyCopyThatStays", "the last copy was deleted")},
+	{"a leader has the last copy that stays deleted", []catcher{simulated("TestAReplacedVoterKeepsTheOnlyCopyThatStays", "no other was on a lasting disk")},
 		edit{"core/replica/removal.go", "Lasts: lasting != 0", "Lasts: lasting != 0 || true"}},
 	{"a planner has the last copy that stays deleted", []catcher{simulated("TestAReplacedVoterKeepsTheOnlyCopyThatStays", "the last copy was deleted")},
 		edit{"core/planner/observe.go", "Lasts: s.lasts(p.now)", "Lasts: true"}},

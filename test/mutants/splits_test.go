@@ -25,6 +25,8 @@ func TestSplitMutants(t *testing.T) {
 			edit{split, "if r.shard != shard && r.hashes.Overlaps(hashes) {", "if false {"}},
 		"a member that misses a split has no vote": {simulated("TestMembersThatMissASplitStillVoteInTheChild", "does not serve"),
 			edit{"core/replica/install.go", "leaveHollows(old, s.Config.Depth,", "leaveHollows(old, 0,"}},
+		"a removed member drops the only lasting rows of a child": {simulated("TestBothHalvesParkOnAMachineThatMissedTheSplitAndWasRemoved", "no other was on a lasting disk"),
+			edit{"core/replica/hollow.go", "cutRelics(old, depth), p.doubt", "map[cluster.ShardID]relic(nil), p.doubt"}},
 		"a member that misses a split drops the upper half": {simulated("TestAMemberThatMissedASplitKeepsTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/hollow.go", "h.Format < cluster.Format7 ||", "true ||"}},
 		"a hollow replica overlaps a snapshot": {simulated("TestASnapshotLeavesNoHollowAmongItsOwnHashes", "one replica of each hash"),

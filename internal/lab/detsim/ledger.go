@@ -3,6 +3,7 @@ package detsim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -42,6 +43,9 @@ type ledger struct {
 	acked entryID
 	// owed has the write that each new member's copy must come with: see custody.go.
 	owed map[cluster.ReplicaID]entryID
+	// lasted has when each machine's copy last seemed to last, and needed when each node was last removed, told to delete, or given a salvaged copy: see disposal.go.
+	lasted map[*machine]time.Duration
+	needed map[cluster.NodeID]time.Duration
 }
 
 type entryID struct{ index, term uint64 }
@@ -86,7 +90,7 @@ func (w *world) ledger(shard cluster.ShardID) *ledger {
 		w.ledgers[shard] = &ledger{
 			votedUntil: map[cluster.NodeID]uint64{}, synced: map[entryID][]cluster.NodeID{}, checkpointed: map[cluster.NodeID]uint64{},
 			terms: map[position]uint64{}, applied: map[position]digest{}, leaders: map[uint64]*replica.Replica{}, ballots: map[ballotID]ballot{},
-			owed: map[cluster.ReplicaID]entryID{},
+			owed: map[cluster.ReplicaID]entryID{}, lasted: map[*machine]time.Duration{}, needed: map[cluster.NodeID]time.Duration{},
 		}
 	}
 	return w.ledgers[shard]
@@ -116,6 +120,9 @@ func (w *world) stateSynced(m *machine, shard cluster.ShardID, kind changeKind, 
 	}
 	l := w.ledger(shard)
 	w.reachedIf(kind == install && l.newest().Removed(state.Replica), installedAfterRemoval)
+	if kind == install && state.Replica == cluster.Salvaged {
+		l.needed[m.id] = w.now
+	}
 	w.witnessTail(m, l, &state)
 	l.checkpointed[m.id] = max(l.checkpointed[m.id], state.Applied)
 	w.checkArrival(m, l, &state)
@@ -162,6 +169,7 @@ func (w *world) observe(m *machine) {
 	}
 	m.outbound.votes, m.outbound.acks = m.outbound.votes[:0], m.outbound.acks[:0]
 	w.noteNotices(m, replicas)
+	w.noteLasting(m)
 }
 
 func (w *world) observeReplica(m *machine, r *replica.Replica) {
@@ -256,6 +264,9 @@ func (w *world) checkConfig(m *machine, r *replica.Replica) {
 	l := w.ledger(shard)
 	before := *l.newest()
 	for _, member := range before.Members {
+		if config.Member(member.ID) == nil {
+			l.needed[member.Node] = w.now
+		}
 		if votes(&member) {
 			l.votedUntil[member.Node] = r.Applied()
 		}
