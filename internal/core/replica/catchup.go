@@ -186,6 +186,9 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 			}
 		}
 	}
+	if !r.host.cramped && r.Unreadable() {
+		keep = min(keep, r.log.prevIndex) // it can give no snapshot, and the only sound rows may be a laggard's
+	}
 	// A follower's spool only saves a second snapshot, should it come to lead.
 	if r.host.Disk.Free() < int64(r.host.Memory.Log) || (r.host.cramped && r.leader == nil) {
 		return min(lagging, keep), last

@@ -29,6 +29,9 @@ func (t *handover) stageTime() time.Duration { return t.patience(t.r.transferPat
 // leaveAfter is how long an outgoing leader tries to hand over, before it leaves its successor to an election.
 const leaveAfter = time.Second
 
+// damagedLeadRest spaces a damaged replica's handovers. Its successors may be damaged too, and no term would last long enough to catch anyone up.
+const damagedLeadRest = time.Second
+
 // standing ranks machines as leaders: by health, and the doomed by their deadlines.
 // A leader yields to any that stands higher.
 func standing(p *roster.Peer) cluster.Millis {
@@ -68,7 +71,7 @@ func (t *handover) chooseSuccessor() *follower {
 		floor = -1
 	case h.self().Doomed() && !h.takenWithin(h.self(), parkAhead):
 		floor = floor.Add(parkAhead) // one that is taken moments later is no gain
-	case t.r.Unreadable():
+	case t.r.Unreadable() && h.now >= t.r.election.keepsLeadUntil:
 		floor-- // an equal will do
 	}
 	return t.bestSuccessor(floor)
@@ -193,6 +196,7 @@ func (t *handover) passLead() {
 		t.l.send(f, wire.Committed, 0)
 		t.l.send(f, wire.TimeoutNow, 0)
 		t.pass(t.r.now() + t.stageTime())
+		t.r.election.keepsLeadUntil = t.r.now() + damagedLeadRest
 	}
 }
 

@@ -42,22 +42,7 @@ func TestAShardHealsWhileEachRowIsSoundSomewhere(t *testing.T) {
 func TestAMendWaitsForASourceThatIsBehind(t *testing.T) {
 	t.Parallel()
 	inFleet(t, 1, 7, 1, 1, func(w *world) {
-		w.setup.profile, w.setup.checkpointBytes, w.setup.copyTime = scripted, 4<<10, w.setup.networkDelay*20
-		w.foundAndSettle()
-		w.startTraffic()
-		members := w.members(0)
-		at := slices.IndexFunc(members, func(m *machine) bool { return m != w.leader(0) })
-		behind := members[at]
-		release := w.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &behind.host && len(f.Shard) > 0 })
-		for i := range 30 {
-			w.call(w.gateways[0], &key{name: fmt.Sprint("row", i)}, request{verb: "SET", value: strings.Repeat("v", 200)})
-		}
-		span := w.spec.FoundingMap().Span(0)
-		keys := storedKeys(w.leader(0), span)
-		for _, m := range slices.Delete(members, at, at+1) {
-			bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[len(keys)/2]}, w.now}
-			m.image.badBlocks[0], m.drive.found[bad] = bad, true
-		}
+		release := w.spoilAllButALaggard(4<<10, 200)
 		w.pass(time.Second)
 		if w.reached[badBlockMended] > 0 || w.reached[patchLacking] == 0 {
 			t.Errorf("with the source behind, %d replicas were mended, from %d patches with holes", w.reached[badBlockMended], w.reached[patchLacking])
@@ -70,6 +55,57 @@ func TestAMendWaitsForASourceThatIsBehind(t *testing.T) {
 		w.useEveryKey()
 		w.checkHistory()
 	})
+}
+
+// More is written meanwhile than a snapshot would cost, but no replica can give one.
+func TestDamagedReplicasKeepTheLogForTheOnlySoundOne(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		release := w.spoilAllButALaggard(256, 1)
+		for i := range 100 {
+			w.submit(w.gateways[0], &key{name: fmt.Sprint("later", i%8)}, request{verb: "SET", value: strings.Repeat("v", 4000)}, func() {})
+			w.pass(50 * time.Millisecond)
+		}
+		release(false)
+		if !w.await(30*time.Second, w.noBadBlocks) {
+			t.Fatal("the only sound replica never catches up")
+		}
+		w.heal()
+		w.useEveryKey()
+		w.checkHistory()
+	})
+}
+
+func TestDamagedReplicasDoNotHandTheLeadRound(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 7, 1, 1, func(w *world) {
+		w.spoilAllButALaggard(256, 1)
+		before := len(w.ledger(0).leaders)
+		if w.pass(3 * time.Second); len(w.ledger(0).leaders)-before > 3*4 {
+			t.Errorf("the lead goes round: %d terms in 3 s", len(w.ledger(0).leaders)-before)
+		}
+	})
+}
+
+// spoilAllButALaggard founds a shard, keeps some writes from one voter, and gives all others the same hole in those.
+func (w *world) spoilAllButALaggard(checkpointBytes, valueBytes int) (release func(deliver bool)) {
+	w.setup.profile, w.setup.checkpointBytes, w.setup.copyTime = scripted, checkpointBytes, w.setup.networkDelay*20
+	w.foundAndSettle()
+	w.startTraffic()
+	members := w.members(0)
+	at := slices.IndexFunc(members, func(m *machine) bool { return m != w.leader(0) })
+	behind := members[at]
+	release = w.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &behind.host && len(f.Shard) > 0 })
+	for i := range 30 {
+		w.call(w.gateways[0], &key{name: fmt.Sprint("row", i)}, request{verb: "SET", value: strings.Repeat("v", valueBytes)})
+	}
+	span := w.spec.FoundingMap().Span(0)
+	keys := storedKeys(w.leader(0), span)
+	for _, m := range slices.Delete(members, at, at+1) {
+		bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[len(keys)/2]}, w.now}
+		m.image.badBlocks[0], m.drive.found[bad] = bad, true
+	}
+	return release
 }
 
 func storedKeys(m *machine, span rows.Span) (keys [][]byte) {
