@@ -27,7 +27,7 @@ Gateways look for a lost shard in every cell, also among founded ones.
 **What the bound then found.** Sieges across two cells failed in 16 seeds of 150. In 13, spare copies gave way only to their own cell's rescues, so tidings now carry the room that is wanted.
 In one, founded cells' times were a fraction of a second apart. In two, a doomed standby barred its pool from a rescue, which needs no second cell.
 
-**What it leaves.** Founded cells with growth off, or whose running times are over a second apart, do not help each other. No spare copy gives way to the salvage of another cell's leaderless shard.
+**What it left.** [Some founded cells still did not help each other](founded-cells-do-not-help.md).
 Outside `TestSiegesAcrossCells`, the seeds judge rescues only in one cell.
 
 **Test.** `detsim/borders_test.go`, with a planted bug for each story.

@@ -33,7 +33,7 @@ func TestGrowthMutants(t *testing.T) {
 		"a doomed standby bars its pool": {simulated("TestADoomedStandbyGivesUpItsPool", "was parked"),
 			edit{"core/planner/next.go", "to == nil && s.lapsed&^vacated != 0", "false"}},
 		"old disks of a founded cell do not wait for the others": {simulated("TestOldDisksOfAFoundedCellReviveNoShard", "two leaders in one term"),
-			edit{"core/node/hearing.go", "growth.CellMachines > 0 &&", "growth.CellMachines < 0 &&"}},
+			edit{"core/node/hearing.go", "(!s.cells.heardOther &&", "(false &&"}},
 		"a standby makes way for a move that never comes": {simulated("TestAShardWithAGuestForItsZonesComesToRest", "never end"),
 			edit{"core/planner/handover.go", "o.keepsZones(from, s.nodes[first(s.standby)])", "true"}},
 		"salvaged copies stay in their cell": {simulated("TestCopiesAreSalvagedToAnotherCell", "was lost"),
@@ -57,7 +57,15 @@ func TestGrowthMutants(t *testing.T) {
 		"no cell speaks of another's strays": {simulated("TestAStrayIsDeletedAfterItsShardHasLeftTheCell", "a stray replica remains"),
 			edit{"core/planner/neighbours.go", "mostStrays = 256", "mostStrays = 0"}},
 		"each cell keeps its own running time": {simulated("TestAllCellsKeepOneRunningTime", "running time trails"),
-			edit{"core/node/census.go", "c.cells.grown() && row.Cell", "c.clock.Time() == 0 && row.Cell"}},
+			edit{"core/node/census.go", "asks && row.Cell", "asks && c.clock.Time() == 0 && row.Cell"}},
+		"founded cells help each other only with growth on": {simulated("TestFoundedCellsRescueEachOtherWithGrowthOff", "was lost"),
+			edit{"core/planner/planner.go", "mayAsk = len(atlas) > 1", "mayAsk = growth.CellMachines > 0 && len(atlas) > 1"}},
+		"cells join their times however far apart": {simulated("TestCellsWithDifferentTimesKeepEachOthersLastCopies", "ends lifetimes early"),
+			edit{"core/node/atlas.go", "&& c.timesFar()", "&& false"}},
+		"a shard with a leader seeks no heir in a cell with another time": {simulated("TestCellsWithDifferentTimesKeepEachOthersLastCopies", "was lost"),
+			edit{"core/node/guests.go", "(!led || !g.cells.oneTime())", "!led"}},
+		"no spare copy gives way to another cell's salvage": {simulated("TestSpareCopiesGiveWayToAnotherCellsSalvage", "was lost"),
+			edit{"core/planner/shelter.go", "f.machines, f.guests", "f.machines"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -37,11 +37,13 @@ type CellSummary struct {
 	GrowthSet Millis `json:"growth_set,omitempty"`
 	// Open means that a cell which was added has once had enough machines for shards, or that a founded one has once needed the others. It stays set.
 	Open bool `json:"open,omitempty"`
+	// OwnTime means that a founded cell opened while its running time was far from another's, and still is. The cells then keep their own. It needs Format7.
+	OwnTime bool `json:"own_time,omitempty"`
 	// Needy means that the cell's own machines cannot keep its shards. It needs Format7.
 	Needy bool `json:"needy,omitempty"`
 	// Vacant is as in Atlas.Vacant.
 	Vacant bool `json:"vacant,omitempty"`
-	// Shards counts the cell's, and Apart means that its running time is not every other cell's. Both are set only once there is Growth.
+	// Shards counts the cell's, and Apart means that its running time is not every other cell's. Below Format7 both are set only once there is Growth.
 	Shards int  `json:"shards,omitempty"`
 	Apart  bool `json:"apart,omitempty"`
 }

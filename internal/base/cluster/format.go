@@ -43,7 +43,7 @@ const Format6 Format = 6
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
 //   - a configuration's revivals, and the atlas's verdicts on them
-//   - cells that say that they are in need, and shards that move between founded cells
+//   - cells that say that they are in need or keep their own time, and shards that move between founded cells
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

@@ -144,7 +144,8 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, nil
 	row.Growth, row.GrowthSet, row.Open = old.Growth, old.GrowthSet, row.Open || old.Open
 	growth, _ := c.atlas.Growth()
-	row.Apart = growth.CellMachines > 0 && slices.ContainsFunc(c.links, func(l link) bool { return l.apart >= apartAfter })
+	row.Apart = (growth.CellMachines > 0 || c.format() >= cluster.Format7) && slices.ContainsFunc(c.links, func(l link) bool { return l.apart >= apartAfter })
+	row.OwnTime = row.Open && !c.oneTime() && c.timesFar()
 	for _, m := range c.fencedInCell() {
 		row.Fenced = append(row.Fenced, m.ID)
 	}
@@ -153,7 +154,7 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools() ||
 		(len(row.Pools) == 0) != (len(old.Pools) == 0)
 	// Seeds go by the rows to tell whether a cell is full.
-	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
+	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.OwnTime != old.OwnTime || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
 	changed := row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || c.lacksNameplates(&old) || (changed && c.now.Mono >= c.rowDue) {
 		row.Nameplates = c.nameplates(row.Contacts, &old)
@@ -323,9 +324,17 @@ func (c *cells) compareTime(cell cluster.CellID, h *wire.Header) {
 	}
 }
 
-// timesNear reports whether that holds for all the cells that have answered, and for one at least.
-func (c *cells) timesNear() bool {
-	return slices.ContainsFunc(c.links, func(l link) bool { return l.near }) && !slices.ContainsFunc(c.links, func(l link) bool { return l.far })
+// timesFar reports whether the cells' running times are too far apart to be joined. Until one has answered, that goes by the atlas.
+func (c *cells) timesFar() bool {
+	if !slices.ContainsFunc(c.links, func(l link) bool { return l.near || l.far }) {
+		return slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.Apart || row.OwnTime })
+	}
+	return slices.ContainsFunc(c.links, func(l link) bool { return l.far })
+}
+
+// oneTime reports whether all cells keep the same running time.
+func (c *cells) oneTime() bool {
+	return c.grown() && !slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.OwnTime })
 }
 
 // tellOther sends a message to two machines of another cell. This node cannot tell which are dead. The first in its row wrote that, so it ran lately.

@@ -162,8 +162,9 @@ func (c *census) ask() {
 // askOtherCells makes one running time of all cells', once one has been added. Shards then take their lifetimes from cell to cell.
 func (c *census) askOtherCells(ping *wire.Ping) {
 	var contacts []cluster.Contact
+	asks := c.cells.oneTime() || (c.cells.grown() && c.clock.Time() == 0)
 	for _, row := range c.cells.atlas {
-		if c.cells.grown() && row.Cell != c.Self().Cell {
+		if asks && row.Cell != c.Self().Cell {
 			contacts = append(contacts, row.Contacts...)
 		}
 	}

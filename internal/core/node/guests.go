@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/planner"
+	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -56,9 +57,9 @@ func (g *guests) tick(p *planner.Planner) {
 	}
 }
 
-// seekHeirs makes guests of a few more machines of each other cell, while a replica without a leader has nowhere to go.
+// seekHeirs makes guests of a few more machines of each other cell, while a last copy has nowhere to go.
 func (g *guests) seekHeirs() {
-	if !g.roster.Self().Doomed() || !slices.ContainsFunc(g.host.Strays(), func(s wire.Stray) bool { return s.Homeless > 0 }) {
+	if !g.roster.Self().Doomed() || g.host.FindReplica(g.homeless) == nil {
 		return
 	}
 	for _, row := range g.cells.atlas {
@@ -68,6 +69,12 @@ func (g *guests) seekHeirs() {
 			}
 		}
 	}
+}
+
+// homeless leaves a shard with a leader to its planner, which has the berths of every cell with the same time.
+func (g *guests) homeless(r *replica.Replica) bool {
+	homeless, led := replica.Homeless(r)
+	return homeless && (!led || !g.cells.oneTime())
 }
 
 // need keeps some machines, and returns those to ask about: unknown ones, and guests that may have moved.

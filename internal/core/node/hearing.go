@@ -60,9 +60,8 @@ func margin(table *roster.Roster, heard func(*roster.Peer) bool) (lead int) {
 
 // unheardCells returns the other cells that may have taken over a shard of this node, and have yet to say so.
 func (s *inquiry) unheardCells() (ids []cluster.CellID) {
-	// With growth on, an old disk may be from before founded cells first helped each other. Another cell's atlas would show that.
-	growth, _ := s.cells.atlas.Growth()
-	mingled := s.cells.grown() || (growth.CellMachines > 0 && !s.cells.heardOther && s.cells.atlas.ActiveFormat() >= cluster.Format7)
+	// An old disk may be from before founded cells first helped each other. Another cell's atlas would show that.
+	mingled := s.cells.grown() || (!s.cells.heardOther && s.cells.atlas.ActiveFormat() >= cluster.Format7)
 	for _, row := range s.cells.atlas {
 		mayHaveOne := mingled && row.Cell != s.Self().Cell && len(row.Pools) > 0
 		// An earlier release does not answer, but a later atlas may show that the cell has been upgraded. A vacant cell may have no machine left.

@@ -64,7 +64,6 @@ func (n *Node) currentPlanner() *planner.Planner {
 	}
 	if p.planner != nil {
 		p.planner.SetDelays(n.roster.Stretch(), n.roster.SlowTrip())
-		p.planner.Neighbours.TimesNear = n.cells.timesNear()
 		p.planner.SetAtlas(n.cells.atlas)
 		p.planner.SetStandbys(n.cells.atlas.Standbys(n.Self().Cell))
 	}

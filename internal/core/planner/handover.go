@@ -41,7 +41,7 @@ type handover struct {
 	// needed says that some cell cannot keep its shards. Until needUntil this one cannot: see berths.go.
 	needed    bool
 	needUntil time.Duration
-	// mayAsk says that there are other cells, and that shards may move to them: growth is on, and their running times agree.
+	// mayAsk says that there are other cells, and that all understand a call for help.
 	mayAsk bool
 	// homeSince is when the planner first saw that shards belong in its cell.
 	homeSince time.Duration

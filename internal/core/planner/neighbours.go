@@ -40,8 +40,6 @@ type neighbour struct {
 type neighbours struct {
 	p     *Planner
 	cells [cluster.MaxCells]neighbour
-	// TimesNear is for the node to set, before SetAtlas: the cells' running times are close enough to be made one for a rescue.
-	TimesNear bool
 	// sheltered has the room that each of them wants here.
 	sheltered [cluster.MaxCells]shelters
 	// due is the time of the next tidings, and told the count of homes in the last.

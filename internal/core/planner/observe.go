@@ -117,7 +117,7 @@ func (p *Planner) observeStray(from *machine, stray wire.Stray) {
 	if stray.History != nil && isFormer(p, stray.Shard, *stray.History) {
 		return
 	}
-	if p.shelters.observe(from, stray, p.fleet.machines, p.now); stray.Homeless > 0 {
+	if p.shelters.observe(from, stray, &p.fleet); stray.Homeless > 0 {
 		p.handover.needUntil = p.now + needFor
 	}
 	s := expect(p, stray.Shard)

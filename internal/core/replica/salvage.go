@@ -91,6 +91,9 @@ func (s *salvage) tick(r *Replica) {
 	}
 }
 
+// Homeless reports whether a replica has found no heir, and whether it has a leader.
+func Homeless(r *Replica) (homeless, led bool) { return r.salvage.homeless > 0, r.election.lead != 0 }
+
 // rests reports whether an imperilled replica may sleep until upkeep or rouse: it has nothing to offer or tell, and a voter
 // stays. A wave imperils all of a node's replicas, and ticking them would take the processor from the handovers that save them.
 func rests(r *Replica) bool {

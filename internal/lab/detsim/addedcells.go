@@ -38,7 +38,13 @@ func (w *world) cells() cluster.CellID {
 	return w.atlasWide(func(a cluster.Atlas) int { return a.Homes(w.spec) })
 }
 
-func (w *world) grown() bool { return w.cells() > cluster.CellID(w.spec.Cells) }
+// grown reports whether shards may cross between cells: one has been added, or a founded one has needed the others.
+func (w *world) grown() bool {
+	return slices.ContainsFunc(w.running(), func(m *machine) bool {
+		atlas := m.node.Atlas()
+		return atlas[:atlas.Homes(w.spec)].Mingled(w.spec)
+	})
+}
 
 func (w *world) staysOneCell() bool { return w.spec.Cells == 1 && w.reached[fleetGrows] == 0 }
 

@@ -1,0 +1,16 @@
+# Founded cells did not help each other with growth off, or with different times (open in part)
+
+**Found by** a model, by reading its [own fix](rescues-stop-at-the-border.md). Three stories in the simulation then lost shards beside another cell's machines.
+
+| When | Cause | Fix |
+|---|---|---|
+| Growth is off | A cell asked for help only with growth on, so that no other had to be heard after a power loss | Both conditions are gone |
+| The running times are over a second apart | To ask for help joined the times, which would end lifetimes early | The row that opens the cell says that each keeps its own. Doomed replicas then draw heirs from the atlas, even if they have a leader |
+| The shard has no leader, and the other cell is full | Room for a salvage was made only on the planner's own machines | It is made on berths too |
+
+**Cost.** After a power loss, a cell with growth off also elects only once it has heard another.
+
+**What is left.** Between cells with different times only salvaged copies cross. Those have every write, but need `recover`, which moves that shard's lifetimes by the difference. No spare copy gives way to them, since such cells take no berths.
+A member cannot cross, as a shard's log and lifetimes are in one time. That needs an offset for each shard, which was not built.
+
+**Test.** `detsim/foundedcells_test.go`, with four planted bugs and the expected failure, and `test/faults/founded_cell_keeps_its_shards.py fixed`.
