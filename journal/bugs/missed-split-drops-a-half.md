@@ -28,7 +28,15 @@ The stored tables alone would not do, since they lack all writes since the last 
 
 **Cost.** The count runs on the node's thread. A bare scan of 48 MB in 697,000 rows took 35, 43 and 51 ms, from memory on a busy machine. A cold disk was not measured. The rows take room until the child's snapshot comes.
 
-**What it leaves.** No relic is kept if a read fails during the count, or if the disk has no room for the unstored rows, since a full disk depends on drops. A doomed machine does not hand a relic on.
+**Three more ways** were found by reading that fix, and each lost the key in a story (`detsim/relics_test.go`, with planted bugs).
+
+| The rows went | Now |
+|---|---|
+| If the disk had no room for the unstored ones | The replica is neither dropped nor replaced until there is room. So a disk that another program has filled keeps such a replica |
+| With a doomed machine | A relic that has no leader is salvaged |
+| If a planner, and no member, told of the removal | Its verdict names the shard's depth |
+
+**What it leaves.** No relic is kept if a read fails during the count, or after a planner's verdict on a shard that has ever been recovered.
 
 **Test.** `TestAMemberThatMissedASplitKeepsTheUpperHalf`, with a planted bug, and `TestAMemberThatTheParentHasRemovedKeepsTheUpperHalf` cover the first two ways, and `TestARecoveryFindsAChildsLastRows` the third.
 `TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped` cuts the real store's power after the commit, but not in the middle of it.

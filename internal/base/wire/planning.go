@@ -96,6 +96,8 @@ type Stray struct {
 	Homeless int64 `cbor:",omitempty"`
 	// History is that of its configuration. Earlier releases give none.
 	History *cluster.History `cbor:",omitempty"`
+	// Depth is its shard's, in a planner's verdict. A release that skips it drops the rows of children too.
+	Depth cluster.Depth `cbor:",omitempty"`
 }
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.

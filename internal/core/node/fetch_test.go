@@ -50,7 +50,7 @@ func (*seedWorld) Drop(cluster.ShardID, rows.Span, func()) {}
 
 // reshard gives such a node more shards, and no replica, since that has all the hashes.
 func reshard(n *Node, shards uint32) {
-	n.host.Drop(0, n.host.Replica(0).ID())
+	n.host.Drop(wire.Stray{Replica: n.host.Replica(0).ID()})
 	n.host.Spec.Shards = shards
 }
 

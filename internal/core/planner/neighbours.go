@@ -164,6 +164,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 		expect(p, stray.Stray.Shard) // it may be the only trace of a child
 		on := machine{Machine: Machine{Machine: cluster.Machine{ID: stray.Node, Deadline: stray.Deadline}}}
 		if mayDelete(p, stray.Stray, &on) {
+			stray.Stray = verdictOn(p, stray.Stray)
 			ruling.Removed = append(ruling.Removed, stray)
 		}
 	}

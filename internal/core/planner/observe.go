@@ -65,7 +65,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	}
 	for _, stray := range r.Strays {
 		if mayDelete(p, stray, m) {
-			ack.Removed = append(ack.Removed, stray)
+			ack.Removed = append(ack.Removed, verdictOn(p, stray))
 		}
 	}
 	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.
@@ -94,6 +94,14 @@ func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 		return false
 	}
 	return s != nil && s.config.Disowns(stray.Replica, on.ID) && membership.Keeping{Saves: p.examine(s).state >= degraded, Lasts: s.lasts(p.now)}.MayDelete()
+}
+
+// verdictOn names the splits that a stray may have missed. The verdict is not on those children, unless a recovery has done without it.
+func verdictOn(p *Planner, stray wire.Stray) wire.Stray {
+	if c := &p.shard(stray.Shard).config; !c.Rebuilt() {
+		stray.Depth = c.Depth
+	}
+	return stray
 }
 
 // needsSpareOn reports whether a machine stays, and no member outside its pool does.

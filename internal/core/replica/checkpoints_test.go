@@ -64,7 +64,7 @@ func TestACheckpointCarriesWhatReplicasDidAfterTheirTurns(t *testing.T) {
 
 func TestACheckpointGoesToTheDiskAheadOfADrop(t *testing.T) {
 	n, d := beginDraft(t)
-	if n.Drop(1, 1); d.droppedFirst || len(d.shards) != manyShards+1 {
+	if n.Drop(wire.Stray{Shard: 1, Replica: 1}); d.droppedFirst || len(d.shards) != manyShards+1 {
 		t.Errorf("dropped first: %t, and the checkpoint has %d shards", d.droppedFirst, len(d.shards))
 	}
 }

@@ -92,7 +92,9 @@ func (h *Host) OpenSnapshot(q *wire.SnapshotRequest) (Snapshot, error) {
 		return Snapshot{}, errors.New("the shard's leader may still be saving writes")
 	}
 	s, err := h.Snapshot(q.Shard, q.MinIndex)
-	if err != nil {
+	if r != nil && q.Tail && r.state.Hollow && r.state.Relic {
+		s = snapshotOf(r)
+	} else if err != nil {
 		return s, err
 	}
 	if q.Tail {

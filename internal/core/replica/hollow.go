@@ -15,8 +15,8 @@ import (
 
 // A member may pass a split without applying it: by a snapshot, or by its removal. It is a member of the child all the
 // same, which may need its vote. So it leaves a hollow replica, whose log ends before the split.
-// To Raft that is a voter which is far behind. It never leads, attests or is copied, and a snapshot makes it whole.
-// Until then it keeps its old rows as a relic, for a recovery that finds nothing better.
+// To Raft that is a voter which is far behind. It never leads, attests or is copied to a member, and a snapshot makes it whole.
+// Until then it keeps its old rows as a relic, for a recovery that finds nothing better. A doomed machine salvages that too.
 // One that a recovery has overtaken leaves none: the child's own recovery has not counted on it.
 
 // parting is what a replica that goes passes on to the children that it never had.
@@ -87,11 +87,21 @@ type relic struct {
 	unstored *rows.Layer
 }
 
-// cutRelics takes a closed replica apart. It returns nil if the rows cannot be read, or the disk
-// is so full that it needs the drop and could not write the unstored ones.
+func leavesRelics(r *Replica) bool { return r.host.Format >= cluster.Format7 && hasRows(r) }
+
+// hasRows reports whether a replica's rows are of use to a recovery.
+func hasRows(r *Replica) bool { return (!r.state.Hollow || r.state.Relic) && !r.Unreadable() }
+
+// awaitsRoomForRelics reports whether a replica must stay as it is, since its shard has reached some depth without it,
+// and the disk could not write the children's unstored rows.
+func awaitsRoomForRelics(r *Replica, depth cluster.Depth) bool {
+	return depth > r.state.Config.Depth && leavesRelics(r) && r.host.Disk.Free() <= r.host.Unstored()
+}
+
+// cutRelics takes a closed replica apart. It returns nil if the rows cannot be read.
 func cutRelics(old *Replica, depth cluster.Depth) map[cluster.ShardID]relic {
 	h, s := old.host, &old.state
-	if h.Format < cluster.Format7 || (s.Hollow && !s.Relic) || old.Unreadable() || h.Disk.Free() <= h.Unstored() {
+	if !leavesRelics(old) {
 		return nil
 	}
 	relics := map[cluster.ShardID]relic{}

@@ -51,7 +51,7 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 	if r.parting = partingOf(r); !r.state.Config.PredatesReplica(cluster.ReplicaID(notice.Hint)) {
 		r.parting.depth = max(r.parting.depth, cluster.Depth(notice.Commit))
 	}
-	if !notice.Reject {
+	if !notice.Reject && !awaitsRoomForRelics(r, r.parting.depth) {
 		r.phase = removed
 	} else if r.setAside(); r.leader != nil {
 		r.raft.LearnTerm(r.Term() + 1)
@@ -60,7 +60,7 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 
 // onOwnRemoval follows the applying of a configuration that leaves this replica out.
 func (r *Replica) onOwnRemoval() {
-	if r.keeping().MayDelete() {
+	if r.keeping().MayDelete() && !awaitsRoomForRelics(r, partingOf(r).depth) {
 		r.phase = removed
 		return
 	}

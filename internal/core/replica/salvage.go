@@ -59,7 +59,7 @@ func (s *salvage) tick(r *Replica) {
 	if s.since, s.next = cmp.Or(s.since, h.now), h.now+move.OrderInterval; s.pending {
 		s.homeless = 0
 	}
-	if r.Unreadable() || r.state.Hollow {
+	if !hasRows(r) || (led && r.state.Hollow) {
 		*s = salvage{next: s.next}
 		return
 	}

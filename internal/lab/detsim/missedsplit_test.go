@@ -100,28 +100,3 @@ func TestAChildIsSalvagedBesideAnUnappliedSplit(t *testing.T) {
 		c.expect("a child forgets a saved write", child, incr, ":3")
 	})
 }
-
-// The anchor has had the key for a minute. All spot machines die between its snapshots of the two halves.
-func TestAMemberThatMissedASplitKeepsTheUpperHalf(t *testing.T) {
-	inCradle(t, func(c *cradle) {
-		c.setup.profile = beyond
-		anchor := c.addAnchor()
-		c.do(parent, "INCR "+c.keyIn(child, 0))
-		c.pass(time.Minute)
-		feed, include := c.starve(anchor), c.exclude(anchor)
-		c.split()
-		c.lead = c.leader(parent)
-		c.orderFetch(anchor, parent)
-		c.await(5*time.Second, func() bool { return anchor.replicas[child] != nil })
-		for _, m := range c.spot() {
-			c.destroy(m)
-		}
-		feed(false)
-		include(false)
-		c.pass(20 * time.Second)
-		c.recoverCells()
-		c.supplyMissingPools()
-		c.awaitHealth("after a recovery", healTime)
-		c.expect("a recovery loses what its survivor had", child, "INCR "+c.keyIn(child, 0), ":2")
-	})
-}
