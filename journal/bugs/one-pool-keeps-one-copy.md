@@ -18,7 +18,9 @@ Refusing spares above three quarters full is not enough alone: without the dropp
 Now a leader that stays orders it during the notice, if only its own pool stays, and neither it nor the planner deletes that copy. A shard that is written meanwhile is copied twice.
 `TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce` failed before that.
 
-**What is left.** Writes that follow the first spare are on the voter alone from the deadline until the second copy ends. A spare that followed the log would close that, but only members are sent the log.
+**The last writes.** Those that followed the first spare were on the voter alone from the deadline until the second copy ended. `TestASpareCopyHasTheLastWritesAtTheDeadline` lost 439 entries so.
+At format 7 the spare now follows the log (`replica/sparefeed.go`), which costs the voter's link each write once more, and usually saves the second copy. No answer waits for it, so a spare whose link is slower than the writers still trails.
+Refusing writes once only one pool stays was weighed. It would stop every shard of a wave until its replacements had joined.
 
 **Test.** `test/faults/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.
 

@@ -12,7 +12,7 @@ import (
 
 // A shard has one member in a pool, so a wave that leaves one pool parks it on one machine. That voter then salvages a
 // spare copy to one more, of any pool. A parked shard acknowledges no write, so the copy has them all.
-// A first copy starts during the notice, since parking leaves too little time for one. It is made again only if writes followed.
+// A first copy starts during the notice, since parking leaves too little time for one. It then follows the log (sparefeed.go), or else is made again.
 // While its voter answers and stays, it ranks behind every rescue, and gives up its room to anything else.
 
 // spareOrderInterval is the least time between two orders. Thousands of shards may repeat theirs for hours, so they sleep until upkeep.
@@ -25,6 +25,7 @@ type sparing struct {
 	end wire.LogEnd
 	// search has the machines that would not take the copy.
 	search salvage
+	feed   spareFeed
 	// On the copy, keeper is the shard's leader, as it was last told.
 	keeper cluster.NodeID
 	told   time.Duration
@@ -71,10 +72,11 @@ func (s *sparing) tick(r *Replica) {
 	s.next = h.now + spareOrderInterval
 	heirs := s.search.heirs(h.Roster, r.shard, &r.state.Config, cluster.Someday-1, 1)
 	if len(heirs) == 0 {
-		s.search.refused = nil
+		s.search.refused, s.feed = nil, spareFeed{}
 		return
 	}
 	h.Roster.Check(heirs[0].ID)
+	s.feed.turnTo(r, heirs[0].ID)
 	h.Out.Control(heirs[0].Contact(), &wire.Fetch{
 		Shard: r.shard, Depth: r.state.Config.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: s.end, Bytes: r.state.Ledger.Bytes, Skipped: r.state.Config.Skipped,
 		Urgency: wire.Urgency{Safe: spareUrgency}, Sources: []cluster.NodeID{h.self().ID},

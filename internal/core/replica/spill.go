@@ -125,6 +125,7 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 			}
 		}
 		sendSequels(r.leader)
+		r.sparing.feed.send(r)
 		s.open, s.entries = nil, nil
 	}
 }

@@ -56,6 +56,18 @@ func TestAnEarlySpareCopyGetsTheLaterWrites(t *testing.T) {
 	})
 }
 
+func TestASpareCopyThatGetsNoLogIsMadeAgain(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.traffic.resting = false
+		s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.From == cluster.Salvaged && m.Kind == wire.AppendReply })
+		})
+		s.leaveOnePool(2, 0)
+		s.destroy(s.leader(s.shard))
+		s.mustRecoverWhole(t)
+	})
+}
+
 // A copy takes longer than parking leaves before the deadline, and the voter dies just after that.
 func TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce(t *testing.T) {
 	for seed := range uint64(4) {
@@ -67,6 +79,24 @@ func TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce(t *testing.T) {
 				s.pass(time.Second)
 				s.rest()
 				w.setup.copyTime = 6 * time.Second
+				s.leaveOnePoolFor(100*time.Millisecond, 3, 0)
+				s.destroy(s.leader(s.shard))
+				s.mustRecoverWhole(t)
+			})
+		})
+	}
+}
+
+// The same, but clients write until the shard parks, so a second copy would come too late.
+func TestASpareCopyHasTheLastWritesAtTheDeadline(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		inFleet(t, seed+1, 7, 1, 1, func(w *world) {
+			w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.checkpointBytes = scripted, 0, 7, 1<<10
+			w.foundAndSettle()
+			w.startTraffic()
+			w.tell(func(s *stage) {
+				s.traffic.resting, w.setup.copyTime = false, 10*time.Second
 				s.leaveOnePoolFor(100*time.Millisecond, 3, 0)
 				s.destroy(s.leader(s.shard))
 				s.mustRecoverWhole(t)

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/move"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
+)
+
+// Parking leaves no time for another copy. So a lone voter sends its spare the applied entries, as ordinary appends.
+// The spare stays a stray, and its acknowledgements count for nothing but the next append.
+
+// spareFeed is a leader's record of that.
+type spareFeed struct {
+	// to is the spare's node, or zero. Reach is how much of the log it has, or zero until it has said.
+	to    cluster.NodeID
+	reach uint64
+	// resend is when the entries on their way are taken for lost.
+	resend time.Duration
+}
+
+// turnTo asks a node how far its copy goes, unless that is known. It may have none yet.
+func (f *spareFeed) turnTo(r *Replica, node cluster.NodeID) {
+	if r.host.Format < cluster.Format7 || (f.to == node && f.reach != 0 && f.reach >= r.log.prevIndex) {
+		return
+	}
+	*f = spareFeed{to: node}
+	f.append(r, &wire.ShardMessage{Index: r.log.prevIndex})
+}
+
+func (f *spareFeed) append(r *Replica, m *wire.ShardMessage) {
+	m.Kind, m.Shard, m.From, m.To, m.Term, m.Commit = wire.Append, r.shard, r.ID(), cluster.Salvaged, r.leader.term, r.Applied()
+	m.LogTerm, _ = r.log.term(m.Index)
+	r.voice.sign(m)
+	r.host.send(f.to, m)
+}
+
+// send sends what the spare lacks, one message at a time.
+func (f *spareFeed) send(r *Replica) {
+	if f.reach == 0 || f.reach < r.log.prevIndex || f.reach >= r.Applied() || r.now() < f.resend {
+		return
+	}
+	if entries := (raftView{r}).Entries(f.reach+1, r.Applied()+1, serve.FullEntryBytes); len(entries) > 0 {
+		f.resend = r.now() + move.OrderInterval + r.leader.queue.crossing(entry.Memory(entries))
+		f.append(r, &wire.ShardMessage{Index: f.reach, Entries: entries})
+	}
+}
+
+// onAppendReply orders a new copy, if the spare's is from before the log.
+func (s *sparing) onAppendReply(r *Replica, from cluster.NodeID, m *wire.ShardMessage) {
+	switch f := &s.feed; {
+	case r.leader == nil || from != f.to || m.Term != r.Term():
+	case m.Reject:
+		s.end, f.reach = r.log.end(), 0
+	case m.Index > f.reach:
+		f.reach, f.resend = m.Index, 0
+		r.touch()
+	}
+}
+
+// lower returns the index after which a leader keeps the log, if it would otherwise keep it after another.
+func (s *sparing) lower(r *Replica, keep uint64) uint64 {
+	has := max(s.feed.reach, s.end.Index)
+	if s.feed.to == 0 || has < r.log.prevIndex || r.host.cramped || int64(r.log.spilledBytes) >= r.worthReplaying() {
+		return keep
+	}
+	return min(keep, has)
+}
