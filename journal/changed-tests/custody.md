@@ -4,7 +4,6 @@
 |---|---|---|
 | The simulation's `checkCustody` | It counts a notice only if the leader's node knew of it before the step | In seed 428 a paused leader woke, answered a write, and then heard its own notice, all in one step. One seed of `TestWaitersAndSubscribersFollowSplits` failed that check too, and passed with only this change |
 | `replaceOnDemand` | The newcomers' one seed is a machine that has joined | [Seed 9100003395](../bugs/three-failing-seeds.md). The limit is the same |
-| `carryLargeValue` | With six members, the slowest link is a fifth faster | Seed 9100004426. The value then needs 3.3 s of the hold, as with five |
 | The simulated cloud's notices | They are lasting | The real ones [now are](../bugs/late-reclaim-undoes-the-rescue.md). The tests of false alarms send their own, which are not |
 | `TestWatchTellsOnlyOfChanges` | It expects a notice that came ahead of its time to be lasting | The same |
 | The plant "a leader has the last copy that stays deleted" | `checkDisposal` must catch it | That fails at the deletion, before the story's own check |

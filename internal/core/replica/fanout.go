@@ -41,6 +41,8 @@ type delivery struct {
 	// told is the commit index that it has been sent. It has had heard, and gets the rest by toldBy.
 	told, heard uint64
 	toldBy      time.Duration
+	// held are a standby's appends that wait for the first of them to commit.
+	held []wire.ShardMessage
 }
 
 func (d *delivery) tell(commit uint64, now time.Duration, atLeisure bool) {
@@ -63,7 +65,7 @@ func (l *leader) fanOut(appends []wire.ShardMessage) {
 	appends = slices.DeleteFunc(appends, func(m wire.ShardMessage) bool {
 		// Those that only announce a commit would double the messages for each write.
 		f := l.follower(m.To)
-		return f == nil || !f.present() || (len(m.Entries) == 0 && !l.urgent)
+		return f == nil || !f.present() || (len(m.Entries) == 0 && !l.urgent) || holdsBack(l, f, &m)
 	})
 	if len(appends) == 0 {
 		return
@@ -86,6 +88,32 @@ func (l *leader) fanOut(appends []wire.ShardMessage) {
 	}
 	if h := l.r.host; partial {
 		h.hurries.waiting = append(h.hurries.waiting, hurry{l, l.r.log.last(), h.now})
+	}
+}
+
+// holdsBack keeps a large append from a standby until the voters have it, and with it all that follow. They share the leader's link.
+// In a wave the write may wait for the standby too.
+func holdsBack(l *leader, f *follower, m *wire.ShardMessage) bool {
+	if f.held == nil && (m.Payload() < wire.LargeBytes || committed(l, m) || !l.config().Member(f.id).Standby || thirdDeadline(l) != noDeadline) {
+		return false
+	}
+	f.held = append(f.held, *m)
+	return true
+}
+
+func committed(l *leader, m *wire.ShardMessage) bool {
+	return m.Index+uint64(len(m.Entries)) <= l.r.state.Hard.Commit
+}
+
+// releaseHeld ends that wait. A commit may need a member that is no longer the standby.
+func releaseHeld(l *leader) {
+	for i := range l.followers {
+		if f := &l.followers[i]; f.held != nil && (committed(l, &f.held[0]) || !l.config().Members[i].Standby) {
+			for j := range f.held {
+				l.sendAppend(f, &f.held[j])
+			}
+			f.held = nil
+		}
 	}
 }
 

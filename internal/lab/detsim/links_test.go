@@ -51,6 +51,20 @@ func TestALargeValueCrossesEachLinkOnce(t *testing.T) {
 	})
 }
 
+// Five crossings fit in the hold, and six do not.
+func TestAStandbyDoesNotDelayALargeValue(t *testing.T) {
+	t.Parallel()
+	t.Run(withStandbys[1:], func(t *testing.T) {
+		playOnStage(t, func(s *stage, _ *machine) {
+			if !s.await(time.Minute, func() bool { return len(s.members(s.shard)) > cluster.ReplicationFactor }) {
+				t.Fatal("the shard has no standby")
+			}
+			s.pass(10 * time.Second)
+			s.carryAt(slowestLink * 9 / 10)
+		})
+	})
+}
+
 // The gateway's readings of most nodes' clocks are then behind, by as long as it slept.
 func TestALargeValueHasItsWholeHoldAfterASuspend(t *testing.T) {
 	t.Parallel()

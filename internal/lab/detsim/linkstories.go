@@ -21,8 +21,7 @@ const (
 )
 
 func (s *stage) carryLargeValue() {
-	slowest := slowestLink * len(s.ledger(s.shard).newest().Members) / cluster.ReplicationFactor // a standby is one more crossing
-	s.carryAt(pick(s.world, slowest, 2*slowestLink, 10*slowestLink))
+	s.carryAt(pick(s.world, slowestLink, 2*slowestLink, 10*slowestLink))
 }
 
 // findLeader has the near gateway write until it goes straight to the leader. That may have just moved, and only a write
