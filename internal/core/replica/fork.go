@@ -18,7 +18,7 @@ const ledWithin = 10 * time.Second
 // it has lately had a leader, and has a majority that answers, is not fenced and has not gone over to that recovery.
 func (r *Replica) outlives(id cluster.ReplicaID) bool {
 	c := &r.state.Config
-	if !c.PredatesReplica(id) {
+	if !c.PredatesReplica(id) || id == r.ID() { // every salvaged copy has the same
 		return false
 	}
 	stays := func(node cluster.NodeID) bool {

@@ -64,7 +64,7 @@ func (s *sparing) onAppendReply(r *Replica, from cluster.NodeID, m *wire.ShardMe
 // lower returns the index after which a leader keeps the log, if it would otherwise keep it after another.
 func (s *sparing) lower(r *Replica, keep uint64) uint64 {
 	has := max(s.feed.reach, s.end.Index)
-	if s.feed.to == 0 || has < r.log.prevIndex || r.host.cramped || int64(r.log.spilledBytes) >= r.worthReplaying() {
+	if s.feed.to == 0 || has < r.log.prevIndex || r.host.cramped {
 		return keep
 	}
 	return min(keep, has)
