@@ -10,6 +10,6 @@
 
 **Cost.** An on-demand machine may anchor for every cell, and then has more peers.
 
-**What it leaves.** That anchors once [gathered in one zone](../added-cells.md#on-real-processes) was not looked into.
+**What it leaves.** Anchors can [gather in one zone](anchors-gather.md).
 
 **Test.** `TestAnAnchorInAnotherCellOutlastsARestart`, `TestShardsFindAnchorsInAnotherCell` and `TestAMachineIsAsFullAsAllCellsMakeIt`, each with a planted bug.

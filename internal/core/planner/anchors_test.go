@@ -112,3 +112,18 @@ func TestAReplacementEndsTheWaitForAnAnchor(t *testing.T) {
 	m.run(3 * time.Minute)
 	atMost(t, "shards without an anchor", m.layout.shards-m.anchored(), 0)
 }
+
+// A zone loses a pool, so that its on-demand machine is every shard's second place there. The pool then returns.
+func TestOpenBugAnchorsStayInOneZone(t *testing.T) {
+	t.Parallel()
+	m := settled(t, anchoredDozen)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.run(longestWait + time.Minute)
+	m.settle(4 * time.Hour)
+	m.join(0, 2)
+	m.run(time.Minute)
+	m.settle(4 * time.Hour)
+	if skew := peak(m.onDemand(), used); skew > 2 {
+		t.Skipf("expected to fail: one on-demand machine has %.1f times its share (journal/bugs/anchors-gather.md)", skew)
+	}
+}
