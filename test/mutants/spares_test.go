@@ -14,6 +14,8 @@ func TestSpareCopyMutants(t *testing.T) {
 			edit{"core/replica/spare.go", "if !isLone(r) {", "if true {"}},
 		"a spare copy waits for the parking": {simulated("TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce", "a saved write died"),
 			edit{"core/replica/spare.go", "|| onlyOwnPoolStays(h)", "|| false"}},
+		"one pool fetches only one last copy": {simulated("TestASecondCopyOutlivesAFirstThatDiesLate", "the shard is lost"),
+			edit{"core/planner/next.go", "secondCopy(p, s), ", ""}},
 		"a spare copy is sent no log": {simulated("TestASpareCopyHasTheLastWritesAtTheDeadline", "a saved write died"),
 			edit{"core/replica/sparefeed.go", "if f.reach == 0 ||", "if true ||"}},
 		"an early spare copy is never brought up to date": {simulated("TestASpareCopyThatGetsNoLogIsMadeAgain", "a saved write died"),

@@ -144,7 +144,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 	case to == nil && s.standbyInTheWay():
 		return step{class: class, order: s.drop(s.lapsed)}
 	case to == nil:
-		return cmp.Or(p.handover.refuge(s), p.relieve(s), step{class: class, why: whyNoPlace})
+		return cmp.Or(p.handover.refuge(s), p.relieve(s), secondCopy(p, s), step{class: class, why: whyNoPlace})
 	case !to.hasRoom(s.claim()):
 		return step{class: class, order: order{to: to}, why: whyNoRoom}
 	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):

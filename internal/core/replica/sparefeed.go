@@ -49,12 +49,14 @@ func (f *spareFeed) send(r *Replica) {
 	}
 }
 
-// onAppendReply orders a new copy, if the spare's is from before the log.
+// onAppendReply orders a later copy, if neither the spare's nor the one on order meets the log.
 func (s *sparing) onAppendReply(r *Replica, from cluster.NodeID, m *wire.ShardMessage) {
 	switch f := &s.feed; {
 	case r.leader == nil || from != f.to || m.Term != r.Term():
 	case m.Reject:
-		s.end, f.reach = r.log.end(), 0
+		if f.reach = 0; s.end.Index < r.log.prevIndex {
+			s.end = r.log.end()
+		}
 	case m.Index > f.reach:
 		f.reach, f.resend = m.Index, 0
 		r.touch()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -224,4 +225,45 @@ func TestAShardStaysParkedUntilALateCloudTakesItsMachines(t *testing.T) {
 			t.Fatalf("the rescue was undone: %s", configText(s.ledger(s.shard).newest()))
 		}
 	})
+}
+
+// losesItsFirstCopyLate takes all machines but a new one in each of some pools. A copy needs over half of the notice, and the first is struck just before it would end.
+func losesItsFirstCopyLate(t *testing.T, strike func(*world, *machine), pools ...cluster.PoolID) (lost bool) {
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.clients, w.setup.copyTime = scripted, 0, 5, 0, 100*time.Millisecond
+		w.foundAndSettle()
+		w.startTraffic()
+		w.loadBallast()
+		s, old := &stage{world: w}, w.running()
+		for _, pool := range pools {
+			facts := spotMachine(0)
+			facts.Pool = pool
+			w.addMachine(facts)
+		}
+		w.pass(3 * time.Second)
+		w.setup.copyRate = shardBytes / 18
+		s.takeWithNotice(shortNotice, old...)
+		w.pass(16 * time.Second)
+		members := w.members(0)
+		strike(w, members[slices.IndexFunc(members, func(m *machine) bool { return m.deadline == 0 && m.image.States[0] == nil })])
+		w.pass(15 * time.Second)
+		lost = w.leader(0) == nil
+	})
+	return lost
+}
+
+func TestASecondCopyOutlivesAFirstThatDiesLate(t *testing.T) {
+	t.Parallel()
+	for _, pool := range []cluster.PoolID{"one", "another"} {
+		if losesItsFirstCopyLate(t, (*world).destroy, "one", pool) {
+			t.Errorf("the shard is lost beside an idle machine in pool %q", pool)
+		}
+	}
+}
+
+func TestOpenBugARestartBeginsTheOnlyNewCopyAgain(t *testing.T) {
+	t.Parallel()
+	if losesItsFirstCopyLate(t, func(w *world, m *machine) { (&stage{world: w}).restartNow(m) }, "one") {
+		t.Skip("expected to fail: the shard is lost (journal/bugs/one-pool-fetches-one-copy.md)")
+	}
 }

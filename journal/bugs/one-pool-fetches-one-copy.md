@@ -1,0 +1,17 @@
+# A shard died with its only new copy, beside an idle machine of the same pool (open in part)
+
+**Found by** a model, by reading. A story in the simulation then lost the shard.
+
+**How it showed.** All voters had 30 s of notice, and a copy took 18 s. Two machines of one pool stayed. One fetched the shard, and died after 16 s. With the two in different pools the shard lived.
+
+**Cause.** A pool has one of a shard's voters, so the planner ordered one copy. A spare began only once that voter led.
+
+**Fix.** If a shard's only lasting copy has been on its way for a second, and no other pool has a place, an idle machine of the same pool fetches it too (`planner/secondcopy.go`). That waits behind every rescue.
+
+**Cost.** One more copy in such a wave, which is thrown away when the first ends.
+
+**What is left.** With no second machine free, the shard is still lost, and the writes of the notice with it.
+Those writes could be refused while only one copy is under way. That would save no shard and no earlier write, and would bring back [the stop of writes for a whole copy](new-leader-stops-writes.md), which `TestTheOnlyNewCopyIsStoredWithTheWritesOfItsFetch` forbids.
+A machine that only restarts could go on with its fetch, but a fetch is not resumed. Neither was built.
+
+**Test.** `TestASecondCopyOutlivesAFirstThatDiesLate`, with a planted bug, and `TestOpenBugARestartBeginsTheOnlyNewCopyAgain`. It was not played on real processes.
