@@ -8,7 +8,7 @@
 
 **Fix.** If a shard's only lasting copy has been on its way for a second, and no other pool has a place, an idle machine of the same pool fetches it too (`planner/secondcopy.go`). That waits behind every rescue.
 
-**Cost.** One more copy in such a wave, which is thrown away when the first ends.
+**Cost.** One more copy in such a wave, which is thrown away when the first ends. A spare on that machine then begins up to 2 s later.
 
 **What is left.** With no second machine free, the shard is still lost, and the writes of the notice with it.
 Those writes could be refused while only one copy is under way. That would save no shard and no earlier write, and would bring back [the stop of writes for a whole copy](new-leader-stops-writes.md), which `TestTheOnlyNewCopyIsStoredWithTheWritesOfItsFetch` forbids.

@@ -95,8 +95,8 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
 				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
 			}
-			if order.Replica != f.Replica && order.Replica != cluster.Salvaged {
-				f.stop() // what is on its way was taken before this replica was a member
+			if order.Replica != f.Replica && (order.Replica != cluster.Salvaged || replica.OrdersSpare(order)) {
+				f.stop() // what is on its way was taken before this replica was a member, or the log was kept for it
 			}
 			f.Fetch, f.ordered = *order, q.now.Mono
 			q.host.Arrivals.Ordered(leader, order)

@@ -173,7 +173,7 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 	if l := r.leader; l == nil {
 		keep = r.log.floor.lower(keep, r.now())
 	} else {
-		keep = r.sparing.lower(r, keep)
+		keep = r.sparing.feed.lower(r, keep)
 		for i := range l.followers {
 			f := &l.followers[i]
 			switch {

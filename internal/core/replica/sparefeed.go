@@ -18,6 +18,8 @@ type spareFeed struct {
 	// to is the spare's node, or zero. Reach is how much of the log it has, or zero until it has said.
 	to    cluster.NodeID
 	reach uint64
+	// least is how much the copy that was ordered will have.
+	least uint64
 	// resend is when the entries on their way are taken for lost.
 	resend time.Duration
 }
@@ -27,7 +29,9 @@ func (f *spareFeed) turnTo(r *Replica, node cluster.NodeID) {
 	if r.host.Format < cluster.Format7 || (f.to == node && f.reach != 0 && f.reach >= r.log.prevIndex) {
 		return
 	}
-	*f = spareFeed{to: node}
+	if f.reach = 0; f.to != node {
+		*f = spareFeed{to: node, least: r.Applied()}
+	}
 	f.append(r, &wire.ShardMessage{Index: r.log.prevIndex})
 }
 
@@ -54,8 +58,8 @@ func (s *sparing) onAppendReply(r *Replica, from cluster.NodeID, m *wire.ShardMe
 	switch f := &s.feed; {
 	case r.leader == nil || from != f.to || m.Term != r.Term():
 	case m.Reject:
-		if f.reach = 0; s.end.Index < r.log.prevIndex {
-			s.end = r.log.end()
+		if f.reach = 0; min(s.end.Index, f.least) < r.log.prevIndex {
+			s.end, f.least = r.log.end(), r.Applied()
 		}
 	case m.Index > f.reach:
 		f.reach, f.resend = m.Index, 0
@@ -64,9 +68,9 @@ func (s *sparing) onAppendReply(r *Replica, from cluster.NodeID, m *wire.ShardMe
 }
 
 // lower returns the index after which a leader keeps the log, if it would otherwise keep it after another.
-func (s *sparing) lower(r *Replica, keep uint64) uint64 {
-	has := max(s.feed.reach, s.end.Index)
-	if s.feed.to == 0 || has < r.log.prevIndex || r.host.cramped {
+func (f *spareFeed) lower(r *Replica, keep uint64) uint64 {
+	has := max(f.reach, f.least)
+	if f.to == 0 || has < r.log.prevIndex || r.host.cramped {
 		return keep
 	}
 	return min(keep, has)

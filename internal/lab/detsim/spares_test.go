@@ -96,7 +96,7 @@ func TestASpareCopyHasTheLastWritesAtTheDeadline(t *testing.T) {
 			w.foundAndSettle()
 			w.startTraffic()
 			w.tell(func(s *stage) {
-				s.traffic.resting, w.setup.copyTime = false, 10*time.Second
+				s.traffic.resting, w.setup.copyTime = false, 7*time.Second
 				s.leaveOnePoolFor(100*time.Millisecond, 3, 0)
 				s.destroy(s.leader(s.shard))
 				s.mustRecoverWhole(t)
