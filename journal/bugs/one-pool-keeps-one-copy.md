@@ -21,6 +21,7 @@ Now a leader that stays orders it during the notice, if only its own pool stays,
 **The last writes.** Those that followed the first spare were on the voter alone from the deadline until the second copy ended. `TestASpareCopyHasTheLastWritesAtTheDeadline` lost 439 entries so.
 At format 7 the spare now follows the log (`replica/sparefeed.go`), which costs the voter's link each write once more, and usually saves the second copy. No answer waits for it, so a spare whose link is slower than the writers still trails.
 A spare also refused any later copy for its first 10 s, since it took the id of salvaged copies for a recovery's.
+The first version let a salvaged copy follow a leader that `recover` had made, whose log fits but whose configuration does not. Two other stories panicked on that.
 Refusing writes once only one pool stays was weighed. It would stop every shard of a wave until its replacements had joined.
 
 **Test.** `test/faults/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.
