@@ -10,3 +10,12 @@
 
 `checkDisposal` is new, and judges every deletion in every seed. It does not judge one while another copy lasts, so it passes an anchor that drops a child's rows beside sound voters.
 It also misses the planted bug of a planner that deletes the last copy, which only that story catches. Nothing checks on each step that links and room suffice: the bound is still asked once a second, and only without unannounced faults.
+
+Four old bugs were planted again, to see whether those general checks catch them, and not only their own stories.
+
+| Bug | Caught by |
+|---|---|
+| A handover has a fixed pace | The bound, in one run of its story with 1,000 shards, which passed without the plant. The committed story has 400, and its own check |
+| A small or hinted cell takes nothing | The bound, in 2 and 7 of the 24 `TestSiegesAcrossCells` |
+| The one voter that reaches a machine with room is removed | `checkDisposal` in one story. Three more failed only their own check |
+| A member that missed a split drops the upper half | `checkDisposal`, in a plant that CI runs |

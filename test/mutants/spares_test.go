@@ -22,7 +22,7 @@ func TestSpareCopyMutants(t *testing.T) {
 			edit{"core/replica/sparefeed.go", "if f.reach == 0 ||", "if true ||"}},
 		"an early spare copy is never brought up to date": {simulated("TestASpareCopyThatGetsNoLogIsMadeAgain", "a saved write died"),
 			edit{"core/replica/spare.go", "&& r.state.Config.Parked() {", "&& false {"}},
-		"a spare copy is made again for every entry": {story("salvage_of_a_spare_copy", "7 installs a snapshot"),
+		"a spare copy is made again for every entry": {story("salvage_of_a_spare_copy_without_the_log", "7 installs a snapshot"),
 			edit{"core/replica/spare.go", "if s.next == 0 || s.end.Index", "if true || s.end.Index"}},
 		"the planner takes spare copies for used room": {simulated("TestTheOnlyRoomForARescueIsThatOfASpareCopy", "hears of no room"),
 			edit{"core/node/report.go", "n.space.room() + n.space.spares", "n.space.room()"}},
