@@ -31,7 +31,7 @@ type followFlags struct {
 	Compare            bool     `xor:"step" help:"Beside a running follower: compare every key of both sides."`
 	CutOver            bool     `xor:"step" help:"Beside a running follower: stop the source's writes, compare every key, and open the cluster."`
 	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only compare every key and open the cluster."`
-	Retired            []string `placeholder:"HOST:PORT" help:"With --cut-over: nothing will start these servers of the source again, and any that does not answer is off."`
+	Retired            []string `placeholder:"HOST:PORT" help:"With --cut-over: your word that these servers of the source will take no more writes, though they do not answer, or would forget the fence at a restart."`
 	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`
 	SourcePasswordFile string   `placeholder:"FILE" help:"The source's password, unless it is in SPOTKV_SOURCE_PASSWORD."`
 	SourceCA           string   `name:"source-ca" placeholder:"FILE" help:"The PEM certificates to trust for the source, in place of the system's."`

@@ -12,7 +12,7 @@ One is accepted if it shares the history, or if the name and the last master bot
 **What else was weighed.** Storing a cluster's node ids: they outlast `CLUSTER RESET`, and plain servers have none. Requiring a successor to have every write that the cluster has: most real failovers under load fail that.
 
 A replica that is detached while no follower runs, beside a master that cannot be reached, looks exactly like a failover. So a follower that starts takes a former replica only if it is named, or its old master or cluster points to it.
-And a cut-over refuses while any former master is silent, until the operator names it in `--retired`.
+And a cut-over refuses while [any server is silent](cut-over-passes-silent-servers.md), until the operator names it in `--retired`.
 
 **Cost.** If a replica leaves a live master, and that master goes without pointing to it, the operator must name the new one. A former replica that is now a master for another use bars the cut-over until it stops, or the follower starts `--afresh`.
 

@@ -34,7 +34,7 @@ type Source struct {
 	User, Password string
 	// TLS is nil for plain connections. Its ServerName is expected of servers that are known only by number.
 	TLS *tls.Config
-	// Retired is the operator's word that these servers will not be started again, and that any of them which does not answer is off.
+	// Retired is the operator's word that these servers will take no more writes, though they do not answer or cannot save a fence.
 	Retired []string
 }
 

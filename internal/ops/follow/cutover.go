@@ -65,7 +65,7 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	c, err := newComparison(session, k.from, k.turn.to)
 	if err != nil {
 		return o, err
-	} else if err := c.checkFormerMasters(); err != nil {
+	} else if err := c.checkNoneSilent(); err != nil {
 		return o, err
 	}
 	switch o.Resumed = c.frozen(); {
@@ -76,7 +76,7 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	default:
 		err = k.stopAndVerify(session, c, hangUp)
 	}
-	if err == nil {
+	if err = cmp.Or(err, c.checkNoneSilent()); err == nil {
 		o.Fleeting, err = k.from.persist(session, k.turn.Fenced)
 	}
 	if err = cmp.Or(context.Cause(session), err); err == nil && !o.Resumed {

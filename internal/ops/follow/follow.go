@@ -44,8 +44,6 @@ type Part struct {
 	Addrs []string
 	// Heirs were that master's replicas when it was last seen. One that had left it by then may have been put to another use.
 	Heirs []string
-	// Former are earlier masters that have not been seen as replicas since. They would start as masters.
-	Former []string `cbor:",omitempty"`
 	// History is that master's replication id.
 	History string
 	// Copied means that every shard has all up to the Checkpoint. With events, its Offset is the master's time.
@@ -61,13 +59,6 @@ func (p *Part) meet(master string, replicas []string) {
 			addrs = append(addrs, addr)
 		}
 	}
-	former := slices.Clone(p.Former)
-	if p.History != "" {
-		former = append(former, p.Addrs[0])
-	}
-	p.Former = slices.DeleteFunc(former, func(addr string) bool {
-		return addr == master || slices.Contains(replicas, addr) || !slices.Contains(addrs, addr)
-	})
 	p.Addrs, p.Heirs = addrs, replicas
 }
 

@@ -43,19 +43,26 @@ func (s *Source) persist(ctx context.Context, addrs []string) (fleeting []string
 	return fleeting, err
 }
 
-// checkFormerMasters fails if one does not answer, and is not retired. It may be only cut off from here, and still serve clients.
-func (c *comparison) checkFormerMasters() error {
+// checkNoneSilent fails if a server that the source has had does not answer, and is not retired. It may be only
+// cut off from here, and the master by now. Or it may return without the fence, and become that.
+func (c *comparison) checkNoneSilent() error {
 	var silent []string
 	for _, f := range c.families {
-		for _, addr := range c.from.unretired(f.part.Former) {
-			if f.failures[addr] != nil && !f.master.clustered { // where it would learn of its successor
+		for _, addr := range f.part.Addrs {
+			if f.failures[addr] != nil {
 				silent = append(silent, addr)
 			}
 		}
+		for _, n := range f.master.nodes {
+			if n.failed && !strings.HasSuffix(n.addr, ":0") { // whose address another has taken
+				silent = append(silent, n.addr)
+			}
+		}
 	}
-	if len(silent) > 0 {
-		return fmt.Errorf("%s was the source's master, and does not answer, so it may take writes now or later. "+
-			"Bring it back as a replica, or if it is off for good, pass %s", strings.Join(silent, " and "), c.from.retireFlag(silent))
+	slices.Sort(silent)
+	if silent = c.from.unretired(slices.Compact(silent)); len(silent) > 0 {
+		return fmt.Errorf("these servers of the source do not answer, and may take writes now or later: %s\n"+
+			"Bring them back. If you are sure that none is a master, or will ever be one, pass %s", strings.Join(silent, ", "), c.from.retireFlag(silent))
 	}
 	return nil
 }

@@ -95,6 +95,26 @@ func TestAReplicaThatLeftUnseenIsNotFollowedUnasked(t *testing.T) {
 	b.launch(&Follower{From: named(replica)}).awaitKey("payroll")
 }
 
+func TestASilentReplicaStopsACutOverUntilItIsRetired(t *testing.T) {
+	b, r, master, replica := followedPair(t)
+	replica.kill()
+	r.awaitPlan("no heir", func(p Part) bool { return len(p.Heirs) == 0 })
+	for _, writesStopped := range []bool{false, true} {
+		wantError(t, b.cutOver(named(master), writesStopped), "--retired "+replica.addr)
+	}
+	master.want("set cart 2", "OK")
+	must(t, b.cutOver(retiring(named(master), replica), false))
+}
+
+func TestAServerThatItsClusterTakesForFailedStopsACutOver(t *testing.T) {
+	master := &server{}
+	master.readNodes("a:1", "x a:1@2 myself,master - 0 0 1 connected 0-16383\ny b:1@2 slave,fail x 0 0 1 disconnected\nz :0@0 slave,fail,noaddr x 0 0 1 disconnected\n")
+	c := &comparison{families: []*family{{part: &Part{}, master: master}}}
+	wantError(t, c.checkNoneSilent(), "--retired b:1")
+	c.from.Retired = []string{"b:1"}
+	must(t, c.checkNoneSilent())
+}
+
 func TestASecondSourceIsRefused(t *testing.T) {
 	b, r, first, replica := followedPair(t)
 	second := startValkey(t, "databases 1")
