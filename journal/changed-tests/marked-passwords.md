@@ -7,3 +7,5 @@ A password file of several bare lines is now refused, since [one may be a title]
 - In `test/faults`: `password_rotation`, `rotate_generated_password`, `short_password_at_start`, and the control of `password_lines`.
 
 `TestPasswordFilesAsEditorsSaveThem` still wants a file with a comment refused, and looks for the new words of that error.
+
+The same goes for the cluster's secret. In `transport`, the tests of rotation use lines of the form that `spotkv secret` makes, and `TestASecretThatWorksAloneWorksBesideAnother` marks its own.

@@ -101,7 +101,7 @@ func TestTheGatewaysSecretOpensNoCopyAndPassesForNoNode(t *testing.T) {
 }
 
 func TestTheGatewaysSecretRotatesWithTheClusters(t *testing.T) {
-	old, fresh := strings.Repeat("o", 40)+"\n", strings.Repeat("n", 40)+"\n"
+	old, fresh := strings.Repeat("O", 52)+"\n", strings.Repeat("N", 52)+"\n"
 	whole := secretFile(t)
 	writeFile(t, whole, old)
 	node, lesser := newEnd(t, 1, "127.0.0.1:0", whole), lesserFile(t, whole)

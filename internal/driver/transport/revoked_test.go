@@ -12,7 +12,7 @@ import (
 
 // keeper returns a secret file with an old secret and a new one, and a function that deletes the old one.
 func keeper(t *testing.T) (stale, rotating string, deleteOld func()) {
-	old, fresh := strings.Repeat("o", 40)+"\n", strings.Repeat("n", 40)+"\n"
+	old, fresh := strings.Repeat("O", 52)+"\n", strings.Repeat("N", 52)+"\n"
 	stale, rotating = secretFile(t), secretFile(t)
 	writeFile(t, stale, old+fresh)
 	writeFile(t, rotating, fresh+old)

@@ -102,22 +102,32 @@ func (k *keyring) reload() error {
 // secret, so the cluster would run on that text unnoticed.
 var placeholder = regexp.MustCompile(`^(\$?\{.*\}|<.*>|-----.*-----)$`)
 
+// secretMark comes before a secret of the operator's own making, if the file has several. Nothing else tells it from a title.
+const secretMark = "spotkv-secret:"
+
+// generated matches the lines that `spotkv secret` makes, which need no mark.
+var generated = regexp.MustCompile(`^([A-Z2-7]{52,}$|` + lesserPrefix + `)`)
+
 func parseSecrets(text string) (*keys, error) {
 	if len(text) > maxSecretFileBytes {
 		return nil, fmt.Errorf("it is over %d bytes", maxSecretFileBytes)
 	}
-	k := &keys{text: text}
+	k, doubtful := &keys{text: text}, 0
 	for i, line := range strings.Split(text, "\n") {
 		secret := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
-		switch {
-		case secret == "" || secret[0] == '#':
+		if secret == "" || secret[0] == '#' {
 			continue
+		}
+		secret, marked := strings.CutPrefix(secret, secretMark)
+		switch secret = strings.TrimSpace(secret); {
 		case strings.ContainsFunc(secret, func(r rune) bool { return r < ' ' || r > '~' }):
 			return nil, fmt.Errorf("line %d is not ASCII text: was it saved as UTF-16?", i+1)
 		case len(secret) < minSecretChars:
 			return nil, fmt.Errorf("line %d has under %d characters: make a secret with `spotkv secret FILE`", i+1, minSecretChars)
 		case placeholder.MatchString(secret):
 			return nil, fmt.Errorf("line %d is in braces, angle brackets or dashes, as an error, a template or a PEM header is: make a secret with `spotkv secret FILE`", i+1)
+		case !marked && !generated.MatchString(secret):
+			doubtful = i + 1
 		}
 		if err := k.add(secret); err != nil {
 			return nil, fmt.Errorf("derive a key from line %d: %w", i+1, err)
@@ -125,6 +135,8 @@ func parseSecrets(text string) (*keys, error) {
 	}
 	if len(k.lines) == 0 {
 		return nil, errors.New("it holds no secret: make one with `spotkv secret FILE`")
+	} else if len(k.lines) > 1 && doubtful > 0 {
+		return nil, fmt.Errorf("line %d may be a title: put # before it, or %q if it is a secret", doubtful, secretMark)
 	}
 	return k, nil
 }

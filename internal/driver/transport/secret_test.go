@@ -64,10 +64,24 @@ func TestADocumentIsNoSecretFile(t *testing.T) {
 	}
 }
 
+func TestATitleIsNoSecret(t *testing.T) {
+	const own = "production-cluster-secret-for-eu-west-1"
+	made := strings.Repeat("M", 52)
+	for _, text := range []string{own + "\n" + made, made + "\n" + own} {
+		if _, err := parseSecrets(text); err == nil {
+			t.Errorf("%q was taken", text)
+		}
+	}
+	alone, _ := parseSecrets(own)
+	if marked, err := parseSecrets("spotkv-secret: " + own + "\n" + made); err != nil || !marked.lines[0].node.Equal(alone.lines[0].node) {
+		t.Errorf("with its mark it is another secret: %v", err)
+	}
+}
+
 func TestASecretThatWorksAloneWorksBesideAnother(t *testing.T) {
 	tail := strings.Repeat("x", minSecretChars)
 	for _, secret := range []string{"a phrase of many words may be a secret", "//" + tail, "Key=" + tail, tail + ":"} {
-		for _, text := range []string{"# ours\n" + secret, secret + "\n" + tail} {
+		for _, text := range []string{"# ours\n" + secret, "spotkv-secret: " + secret + "\nspotkv-secret: " + tail} {
 			if _, err := parseSecrets(text); err != nil {
 				t.Errorf("%q: %v", text, err)
 			}
@@ -76,7 +90,7 @@ func TestASecretThatWorksAloneWorksBesideAnother(t *testing.T) {
 }
 
 func TestRotation(t *testing.T) {
-	old, fresh := strings.Repeat("o", 40)+"\n", strings.Repeat("n", 40)+"\n"
+	old, fresh := strings.Repeat("O", 52)+"\n", strings.Repeat("N", 52)+"\n"
 	files := [2]string{secretFile(t), secretFile(t)}
 	writeFile(t, files[0], old)
 	writeFile(t, files[1], old)
