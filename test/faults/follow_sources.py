@@ -29,7 +29,7 @@ def cluster():
     a.kill()
     need(within(40, lambda: spare.info("role") == "master"), "the source did not fail over")
     follower.catch_up()
-    follower.cut_over()
+    follower.cut_over("--retired", f"127.0.0.1:{a.port}")
     writer.stop()
     return f"{expect_same(fleet, [spare, b, c])} keys match"
 
