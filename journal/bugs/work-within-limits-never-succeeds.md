@@ -27,6 +27,7 @@
 ## A field of each of 1,000 large jobs
 
 **How it showed.** BullMQ promotes up to 1,000 due jobs in one script, and reads one field of each. Without a tag, and with jobs of 14 kB, every fetch failed on the limit of 12 MiB. So the queue stopped for good.
+The removal of 1,000 such jobs by age failed too, so that a job which had succeeded ran three times.
 
 **Cause.** It was first put down to hashes that are fetched whole. A trace showed that the script needs only 110 kB of rows.
 A shard hands out what a run there reads, and when the image is too large to copy to each, they run *blind*, without other shards' rows. The jobs' names lie in another shard, so a blind run came to none.
@@ -36,4 +37,4 @@ Each lap then served one shard of 64, while the rows that came on a guess filled
 
 **Cost.** One more read for each such shard, in the same round.
 
-**Test.** `TestALoopReadsAFieldOfManyLargeHashes`; `test/faults/bullmq_queue_stops_for_good.py`.
+**Test.** `TestALoopReadsAFieldOfManyLargeHashes`; `test/faults/bullmq_queue_stops_for_good.py` and `bullmq_reruns_finished_jobs.py`.

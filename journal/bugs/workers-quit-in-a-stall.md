@@ -15,7 +15,7 @@ The other libraries' commands *persist* (`conn/workers.go`). One that fails stay
 - Each write carries a token that the gateway makes, so a try may follow an `UNKNOWN`. That stops after a minute, which is half of the token's life. Such a write never gets `NOTAPPLIED` afterwards.
 - A write that is sure not to have applied waits for as long as its client does. It loses its token if that may be what takes it past a limit, or keeps a pop off a full disk.
 - No call has a read before a write, since the read would see that write at the next try. No batch goes on behind a command that has failed.
-- A try begins only if the client's kernel has answered within half a second, which TCP's keep-alive asks of it. Otherwise a write could land minutes after its client had been cut off, and had gone on through another gateway.
+- A try begins only if the client's kernel has answered within half a second, which TCP's keep-alive asks of it. Otherwise a write could [land long after its client had left](waiting-write-lands-long-after.md).
 
 **What failed.** The first fix served only lone writes of up to 1 MiB, of Celery and RQ. Sidekiq pushes in a pipeline, and socket.io does not await its replies.
 

@@ -42,6 +42,11 @@ func TestWorkerMutants(t *testing.T) {
 	}
 }
 
+func TestRoamingMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"redis/conn", "^TestAScriptWhoseCloseIsHiddenDoesNotStrayOverALaterWrite$", "is lost"}.catch(t, edit{"redis/conn/roaming.go", "!s.blind.Load()", "true"})
+}
+
 func TestStrayedScriptMutants(t *testing.T) {
 	t.Parallel()
 	for name, m := range map[string]struct{ prints, passedOver string }{

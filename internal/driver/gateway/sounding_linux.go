@@ -6,11 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sound has the kernel ask a quiet socket's peer for a sign of life every second, until undo is called. It bears a silence about as long as before.
+// sound has the kernel ask a quiet socket's peer for a sign of life every second, until undo is called. It ends the connection if two go unanswered.
 func sound(socket net.Conn) (undo func()) {
 	options := []struct{ level, name, value int }{
 		{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
-		{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 127},
+		{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 2},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 1},
 	}

@@ -4,9 +4,11 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-func TestAQuietClientIsHeardOnceItIsSounded(t *testing.T) {
+func TestASoundedClientIsHeardOrLost(t *testing.T) {
 	t.Parallel()
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
@@ -27,6 +29,18 @@ func TestAQuietClientIsHeardOnceItIsSounded(t *testing.T) {
 	for seen := trafficOf(socket); seen.Quiet-seen.Unheard < time.Second/2; seen = trafficOf(socket) {
 		if time.Sleep(50 * time.Millisecond); seen.Quiet > time.Minute {
 			t.Fatal("its kernel was never asked")
+		}
+	}
+	onSocket(client, func(fd int) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seen := trafficOf(socket); !seen.Closed; seen = trafficOf(socket) {
+		if time.Sleep(50 * time.Millisecond); seen.Unheard > 20*time.Second {
+			t.Fatal("the connection outlasts a cut")
 		}
 	}
 }

@@ -49,7 +49,7 @@ func WithoutTokensReply(reply []byte) []byte {
 // MayFitWithoutToken reports whether a reply is the refusal of a whole request, for a limit that its token may have taken it past.
 func MayFitWithoutToken(reply []byte) bool {
 	return len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure && slices.ContainsFunc([]error{errRecordedSize, ErrComputedSize, errWork, errLocks, errMemory}, func(limit error) bool {
-		return bytes.Equal(reply, resp.AppendError(nil, limit)) || bytes.Equal(reply, resp.AppendError(nil, Discarded(limit)))
+		return bytes.Equal(reply, resp.AppendError(nil, limit))
 	})
 }
 

@@ -31,7 +31,7 @@ type Host interface {
 	// Traffic and Unread ask the kernel. Unread is the cheaper, and is the field of that name.
 	Traffic() Traffic
 	Unread() int
-	// Sound has the kernel ask the client's for a sign of life every second, which Traffic.Unheard shows.
+	// Sound has the kernel ask the client's for a sign of life every second, which Traffic.Unheard shows. If two go unanswered, it ends the connection.
 	Sound() (stop func())
 	// Addresses returns the client's and the gateway's. Any goroutine may call it.
 	Addresses() (remote, local string)
@@ -110,13 +110,17 @@ func (c *Conn) Advance() { c.pipe.now = c.pipe.shared.Mono() }
 func (c *Conn) Flush() State {
 	p, in := &c.pipe, &c.in
 	p.followed = in.stalled && (in.pending() || in.closed)
+	forbidden := p.vigil != nil && !p.broken && c.session.waitsWithoutRight()
+	if forbidden {
+		c.Break()
+	}
 	p.tick()
 	if in.over && !p.ended && p.settled() {
 		p.end()
 	}
 	cutOff := c.session.deliver()
 	c.session.login.report(p.id)
-	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff}
+	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff || forbidden}
 	state.Wake = min(p.wake(), c.inputWake(), orNever(c.session.mailbox.lookAt))
 	return state
 }

@@ -124,7 +124,7 @@ func (p *pipeline) fenceOps(of func(*lane) []*op) {
 	var tags []uint64
 	for l := range p.allLanes {
 		for _, o := range of(l) {
-			if o.write {
+			if tags = append(tags, o.roamed...); o.write {
 				tags = append(append(tags, o.hash), o.others...)
 			}
 		}

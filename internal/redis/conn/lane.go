@@ -200,6 +200,7 @@ func (p *pipeline) finish(l *lane, result router.Result) {
 	p.shared.calls.Add(-1)
 	l.stream = nil
 	switch size := len(result.Body); {
+	case l.ops[0].isHeldBack(result.Err):
 	case result.Err != nil && p.withholds(l, result.Err):
 		return
 	case result.Err != nil:

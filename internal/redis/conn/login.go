@@ -96,11 +96,31 @@ func (c *session) revoked() bool {
 	}
 	user := users.LogIn(l.user.Name, l.password)
 	if user != nil {
+		for o := range c.pipe.ops.Iter() {
+			o.forbidden = o.forbidden || (user.Header() != l.user.Header() && !o.answered() && !o.isAllowedBy(user.Rights))
+		}
 		c.become(user, l.password, users)
 	} else if l.revokedAt == 0 {
 		l.revokedAt = c.pipe.now
 	}
 	return user == nil
+}
+
+// isAllowedBy reports whether other rights are sure to allow an op. A script carries the old ones, and a job has no words to check.
+func (o *op) isAllowedBy(r *command.Rights) bool {
+	body := o.body
+	if o.insured {
+		body = command.WithoutToken(body)
+	}
+	return o.job == nil && !slices.ContainsFunc(command.Unpack(body).Commands, func(args command.Args) bool {
+		spec := command.Lookup(args[0])
+		return spec == nil || spec.Has(command.Script|command.Wraps) || r.Check(spec, args) != nil
+	})
+}
+
+// waitsWithoutRight reports whether a connection that waits for a shard must be closed, since its commands may no longer run.
+func (c *session) waitsWithoutRight() bool {
+	return c.revoked() || c.pipe.ops.Index(func(o *op) bool { return o.forbidden }) >= 0
 }
 
 // permit says why the connection may not run a command now.

@@ -62,8 +62,9 @@ func (p *pipeline) startBatch(n int) {
 		requests = append(requests, p.requestOf(o))
 		l.write = l.write || o.write
 	}
+	roams := p.sight.roaming(p.fence)
 	for i := range requests {
-		requests[i].Within = p.within(l.ops[i], l.write)
+		requests[i].Within, requests[i].Roams = p.within(l.ops[i], l.write), roams
 	}
 	if p.stream == nil {
 		p.stream = p.shared.coordinator.NewStream()
@@ -83,10 +84,20 @@ func (p *pipeline) requestOf(o *op) txn.Request {
 func (p *pipeline) finishBatch(results []txn.Result) {
 	l := &p.queue
 	p.shared.calls.Add(int64(-l.sent))
+	p.batched, p.giveUpAt = false, 0
+	for i := 0; i < len(results); i++ {
+		if l.ops[i].isHeldBack(results[i].Err) {
+			results = results[:i] // and none behind it has had any effect
+		}
+	}
+	if len(results) == 0 {
+		p.endCall(l)
+		return
+	}
 	if p.lacksRoom(l.ops[0], results[0].Reply) {
 		results[0] = txn.Result{Err: errReadDropped}
 	}
-	if p.batched, p.giveUpAt = false, 0; l.ops[0].persists {
+	if l.ops[0].persists {
 		p.retries.takeBatch(results)
 		return
 	} else if results[0].Err != nil && p.withholds(l, results[0].Err) {

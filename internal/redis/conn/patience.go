@@ -116,6 +116,9 @@ func (p *pipeline) yield() {
 func (p *pipeline) keepVigil() {
 	v := p.vigil
 	l, over := v.lane, p.timeToWait() == 0
+	if l.ops[0].persists {
+		p.retries.sound()
+	}
 	if v.resting && v.tryAt == 0 {
 		switch rest := min(max((p.now-l.ops[0].came)/8, leastRest), mostRest); {
 		case v.seat == nil || v.seat.call.Load() == calledAfterFailure:
@@ -140,7 +143,7 @@ func (p *pipeline) keepVigil() {
 	case !v.resting || p.now < orNever(v.tryAt):
 	case v.seat != nil:
 		p.pingShard()
-	case l.ops[0].persists && !p.retries.hearsClient():
+	case l.ops[0].persists && p.host.Traffic().Unheard > heardWithin:
 		v.tryAt = p.now + heardWithin/5
 	default:
 		v.resting, l.sent = false, 0

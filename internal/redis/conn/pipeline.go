@@ -54,6 +54,8 @@ type op struct {
 	patient, persists bool
 	// insured means that it has a token of the gateway's, and hidesToken that its reply ends with one for that.
 	insured, hidesToken bool
+	// forbidden means that its user has lost a right to it since it came.
+	forbidden bool
 	// stale, on one that persists, means that it has waited in the socket for longer than its hold.
 	stale bool
 	doubt *doubt
@@ -66,6 +68,8 @@ type op struct {
 	// strayed means that its script has come to a tag that it has not declared, in a call that began at firstSent.
 	strayed   bool
 	firstSent time.Duration
+	// roamed are the tags for which it was held back: see roaming.go.
+	roamed []uint64
 	// echo, on a GET, is the value that the SET just before it in the same call stores.
 	echo  []byte
 	reply []byte // nil until answered

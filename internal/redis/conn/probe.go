@@ -64,7 +64,7 @@ func (p *pipeline) keptBack() int {
 // mayGoUnseen reports whether a command that is fenced would do no harm even if its client had closed.
 func (p *pipeline) mayGoUnseen(o *op) bool {
 	used := func(tag uint64) bool { return p.shared.uses.byOthers(tag, p.id, p.sight.unseenSince) }
-	return !o.write || (o.hash != anyTag && !used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
+	return !o.write || (o.hash != anyTag && o.roamed == nil && !used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
 }
 
 // stepProbe looks for the sign, and starts the calls that waited for it. They start before the probe ends, which would lift the fence.

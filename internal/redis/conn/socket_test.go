@@ -56,12 +56,25 @@ func (s *socket) Traffic() Traffic {
 		Received: s.received, RoundTrip: s.roundTrip, Quiet: s.w.Mono() - s.lastInput, Unheard: max(s.w.Mono()-orNever(s.cutOffAt), 0),
 	}
 }
-func (s *socket) Sound() func()               { return func() {} }
 func (s *socket) Unread() int                 { return len(s.unread) }
 func (s *socket) Addresses() (string, string) { return "client", "gateway" }
 func (s *socket) Wake()                       { s.w.after(s.w.upTo(ms/10), func() { s.turn(s.conn.Handle) }) }
 func (s *socket) Post(event func()) {
 	s.w.leave(fmt.Sprint("post ", s.conn.pipe.id), func() { s.turn(event) })
+}
+
+func (s *socket) Sound() (stop func()) {
+	var ask func()
+	stopped := false
+	ask = func() {
+		if !stopped && s.Traffic().Unheard >= 3*time.Second {
+			s.close()
+		} else if !stopped {
+			s.w.after(time.Second, ask)
+		}
+	}
+	s.w.after(time.Second, ask)
+	return func() { stopped = true }
 }
 
 func (s *socket) Work(job func(Caller)) {

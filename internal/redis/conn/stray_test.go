@@ -1,11 +1,14 @@
 package conn
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
@@ -97,4 +100,26 @@ func TestAStrayedScriptHasOneHoldInAll(t *testing.T) {
 		}
 		w.finish()
 	})
+}
+
+func TestAScriptWhoseCloseIsHiddenDoesNotStrayOverALaterWrite(t *testing.T) {
+	script := "eval return(redis.call('set',ARGV[1],'old')) 1 orders k " + strings.Repeat("v", 2000)
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed, Options{Unordered: seed%2 == 1})
+			closing, later := w.dial(), w.dial()
+			closing.send(slices.Repeat([]string{script}, 6000)...)
+			if !w.runUntil(time.Minute, func() bool { return len(closing.replies) > 20 }) || fmt.Sprint(closing.replies[20]) != `+"OK"` {
+				t.Fatalf("seed %d: the scripts got %s", seed, closing.replies)
+			}
+			w.runUntil(time.Second, func() bool { return w.sent("_fetch") > 0 })
+			w.awayUntil[w.Map().ShardOf(cluster.Hash([]byte("orders")))] = w.Mono() + 50*ms
+			closing.close()
+			reply := later.ask("set k new")
+			if w.run(time.Second); reply != "+OK" || later.ask("get k") != "$new" {
+				t.Errorf("seed %d: a write that got %s is lost", seed, reply)
+			}
+			w.finish()
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,7 +53,7 @@ type retrier struct {
 
 // dropsToken takes an op's token away if its reply may be due to that alone, and reports whether it is to be sent again.
 func (p *retrier) dropsToken(o *op, reply []byte) bool {
-	return o.insured && command.MayFitWithoutToken(reply) && p.uninsure(o)
+	return o.insured && (command.MayFitWithoutToken(reply) || (o.hidesToken && bytes.HasPrefix(reply, []byte("-EXECABORT")))) && p.uninsure(o)
 }
 
 // uninsure takes an op's token away, and reports whether it had one that it does not need.
@@ -138,13 +139,12 @@ func (p *retrier) detains(l *lane) bool {
 	return true
 }
 
-// hearsClient reports whether a command that persists may be tried again now. If not, the client's machine is asked.
-func (p *retrier) hearsClient() bool {
-	heard := p.host.Traffic().Unheard <= heardWithin
-	if !heard && p.stopSounding == nil {
+// sound is for the start of a command's wait. A close can be lost in a cut, and the closed socket answers again before that is resent.
+// So a client that falls silent during the wait counts as gone for good.
+func (p *retrier) sound() {
+	if p.stopSounding == nil {
 		p.stopSounding = p.host.Sound()
 	}
-	return heard
 }
 
 // rest is for the end of a command's wait.

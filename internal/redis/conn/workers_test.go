@@ -123,8 +123,8 @@ func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
 			t.Error("it has landed")
 		}
 		s.cutOffAt = 0
-		if w.run(time.Second); other.ask("get rq:n") != "$1" {
-			t.Error("it did not go on once the client was heard")
+		if w.run(time.Second); other.ask("exists rq:n") != "0" {
+			t.Error("it has landed once the client's kernel answered again, which a closed socket does too")
 		}
 		w.finish()
 	})
@@ -195,6 +195,16 @@ func TestABlockedClientThatHasClosedGetsNoError(t *testing.T) {
 		s.turn(s.conn.EndInput)
 		if w.run(5 * time.Second); len(s.replies) > 0 || !s.done {
 			t.Errorf("it got %s, and was closed: %t", s.replies, s.done)
+		}
+		w.finish()
+	})
+}
+
+func TestAWorkersTokenAbortsNoTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		if got := w.dialAs("redis-py").ask("multi", "incr rq:n", "evalsha "+strings.Repeat("0", 40)+" 1 rq:n", "exec"); !strings.HasPrefix(got, "*[1 -NOSCRIPT") {
+			t.Errorf("it got %s", got)
 		}
 		w.finish()
 	})

@@ -163,9 +163,11 @@ func (j *job) obstacle() error {
 			return err
 		}
 	}
-	switch c := j.stream.c; {
+	switch c, barred := j.stream.c, slices.IndexFunc(j.items, func(it *item) bool { return it.barred != nil }); {
 	case j.run.left():
 		return errLeft
+	case barred >= 0:
+		return j.items[barred].barred
 	case c.mono()-j.began >= c.hold(j.write):
 		return notApplied("the transaction did not get all its keys together within " + c.hold(j.write).String())
 	}

@@ -33,6 +33,8 @@ type item struct {
 
 	// fencedOn is a tag for which it waits, or zero: see Request.Fenced.
 	fencedOn uint64
+	// barred is from Request.Roams.
+	barred error
 	// tokensFirst means that its keys are fetched only once its tokens are found unused.
 	tokensFirst bool
 

@@ -29,7 +29,7 @@ func (c *computation) bePatient() []ask {
 // finish makes the result of a run final. One that changes nothing, and has locked nothing, ends as a read.
 func (c *computation) finish() {
 	switch r := c.result; {
-	case c.meetsFence():
+	case c.meetsFence(), c.isBarred():
 		c.turnBack()
 	case !c.held && len(r.Changes) == 0 && (r.Told == 0 || !c.write):
 		c.conclude(r.Replies, r)

@@ -44,6 +44,24 @@ func (a *attempt) meetsFence() (met bool) {
 	return met
 }
 
+// isBarred reports whether a script's caller keeps it from the tags that an attempt has come to.
+func (a *attempt) isBarred() (barred bool) {
+	var tags []uint64
+	for _, it := range a.items {
+		if it.Roams == nil || !it.write || (!it.strayed && !a.run.roams.Load()) || !it.has(mayStray) {
+			continue
+		}
+		if tags == nil {
+			for _, p := range a.plan.parts {
+				tags = append(append(tags, p.tags.hash), p.tags.all...)
+			}
+		}
+		it.barred = it.Roams(tags)
+		barred = barred || it.barred != nil
+	}
+	return barred
+}
+
 // awaitsFence reports whether a job still has to. It then comes to the yard later.
 func (j *job) awaitsFence() bool {
 	waits := slices.ContainsFunc(j.items, func(it *item) bool { return it.fencedOn != 0 && it.Fenced(it.fencedOn) })

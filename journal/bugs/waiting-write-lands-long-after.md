@@ -1,0 +1,15 @@
+# A worker's waiting write overwrote a confirmed one, 20 s later
+
+**Found by** a model tester, on real processes. It came with [the fix that lets workers' writes wait](workers-quit-in-a-stall.md), and was never released.
+
+**How it showed.** A gateway was cut off for 20 s. Its clients closed, and confirmed new values through another. When the cut healed, all 20 were replaced by the old ones.
+
+**Cause.** Each try had a fresh deadline, and the first after the cut came before the close had been resent.
+
+**What failed.** Trying only while the client's kernel answers a keep-alive: still 20 of 20. A closed socket answers those too.
+
+**Fix.** From the start of the wait, two keep-alives without an answer end the connection. A close that a longer cut has lost then no longer matters.
+
+**Cost.** A worker that is cut off from its gateway for 3 s during an outage loses its connection. A proxy in between answers for its clients.
+
+**Test.** `TestASoundedClientIsHeardOrLost`, `TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff`; `test/faults/waiting_write_lands_long_after.py`.
