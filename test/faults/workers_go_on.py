@@ -76,7 +76,7 @@ def story():
         fleet, client = lib.small_cluster(16, nodes=5)
         server = fleet.processes["gateway"]
     os.environ["REDIS_URL"] = url = f"redis://127.0.0.1:{client.port}/0"
-    os.environ["PYTHONPATH"] = here
+    os.environ.update(PYTHONPATH=here, NODE_PATH=f"{here}/../clients/node/node_modules")
 
     def enqueue(numbers):
         with Celery(broker=url) as sender, redis.from_url(url) as kv:

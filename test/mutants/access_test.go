@@ -15,7 +15,7 @@ func TestAccessMutants(t *testing.T) {
 		"a queued script keeps rights that were taken away": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
 			edit{"redis/command/confine.go", "r.Confine(args[at]", "earlier.Confine(args[at]"}},
 		"nothing tells a subscriber of new rights": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
-			edit{"redis/conn/login.go", "args) != nil", "args) != nil && false"}},
+			edit{"redis/conn/login.go", "[0]), args) != nil", "[0]), args) != nil && false"}},
 		"users share their tokens": {catcher{gateway, "^TestEachUserHasItsOwnTokens$", "want 2"},
 			edit{"redis/conn/once.go", "c.login.user.Token(o.Token)", "o.Token"}},
 		"events name anybody's keys": {catcher{gateway, "^TestAUserHearsOnlyOfKeysThatItMayRead$", "other"},
