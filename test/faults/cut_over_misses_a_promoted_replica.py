@@ -33,7 +33,9 @@ def story():
     def there(host, port, *lines):
         return subprocess.run([*far, "valkey-cli", "-h", host, "-p", str(port)], input="\n".join(lines), capture_output=True, text=True).stdout.split()
     master = Server(fleet, "--bind", "127.0.0.1", HERE, "--protected-mode", "no")
-    spawn(*far, following.PROGRAM, "--bind", THERE, "--port", 6379, "--protected-mode", "no", "--save", "", "--replicaof", HERE, master.port)
+    with open(fleet.path("replica.conf"), "w") as conf:
+        conf.write(f"bind {THERE}\n")
+    spawn(*far, following.PROGRAM, fleet.path("replica.conf"), "--port", 6379, "--protected-mode", "no", "--save", "", "--replicaof", HERE, master.port)
     need(within(20, lambda: "state=online" in (master.info("slave0") or "")), "the replica did not start")
     with open(fleet.path("sentinel.conf"), "w") as conf:
         conf.write(f"bind {THERE}\nport 26379\nsentinel monitor shop {HERE} {master.port} 1\nsentinel down-after-milliseconds shop 5000\n")
