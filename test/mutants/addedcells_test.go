@@ -8,6 +8,8 @@ func TestGrowthMutants(t *testing.T) {
 		caughtBy catcher
 		edit     edit
 	}{
+		"a seat takes the vote of a machine with no room for a standby": {planned("TestMovesComeToRestOnTinyDisks", "never end"),
+			edit{"core/planner/teams.go", " && from.fill(p.largest) <= cluster.StandbyFill", ""}},
 		"shards split in a wave": {planned("TestNoSplitInAWave", "splits during the notice"),
 			edit{"core/planner/splits.go", "!ripe || x.wave ||", "!ripe ||"}},
 		"one large tag is split without end": {planned("TestOneLargeTagIsNotSplitForEver", "24 shards became"),

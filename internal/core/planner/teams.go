@@ -188,7 +188,7 @@ func (p *Planner) yieldTo(s *shard, member int, seat *machine) gain {
 			return take(o.order(seat, s.idOf(member)), o.spreadGained(from, seat))
 		}
 	case !s.votes(member) || !p.fleet.trusted(seat):
-	case s.standby.Has(at) && !from.OnDemand:
+	case s.standby.Has(at) && !from.OnDemand && from.fill(p.largest) <= cluster.StandbyFill: // or it may not stay as the standby
 		return take(order{action: wire.Promote, replica: s.idOf(member), standby: true}, -votersFirst*s.crowdingAdded(member, seat))
 	case s.votes(at) && at > member && s.leader.Formats.Newest >= cluster.Format6:
 		return take(order{action: wire.Prefer, replica: s.idOf(at)}, 0)

@@ -196,3 +196,18 @@ func TestAHotTeamGivesBusyShardsAway(t *testing.T) {
 		})
 	}
 }
+
+// A disk holds about 15 replicas, and most are too full for a standby.
+func TestMovesComeToRestOnTinyDisks(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1, 1, 1}, onDemand: 1, shards: 14, bytes: mb, linkRate: 1000 * mbit, fill: 0.8, standbys: true})
+	m.run(time.Minute)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.run(time.Minute)
+	m.join(0, 1)
+	m.run(13 * time.Minute)
+	before := m.copied
+	if m.run(time.Minute); m.copied != before {
+		t.Error("the moves never end")
+	}
+}
