@@ -57,6 +57,8 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/survivors.go", "away: absenteeOutlasts(l.r, due)", "away: false"}},
 	{"only those that saw a survivor dropped know of it", []catcher{simulated("TestADroppedSurvivorIsMissedForTheWholeWave", "a saved write died")},
 		edit{"core/replica/absentees.go", "return r.host.Format >= cluster.Format7", "return false"}},
+	{"a dropped survivor is forgotten during an upgrade", []catcher{simulated("TestADroppedSurvivorIsMissedDuringAnUpgrade", "a saved write died")},
+		edit{"core/replica/absentees.go", "if h.Format < cluster.Format7 {", "if false {"}},
 	{"a dropped survivor is missed after its wave", []catcher{simulated("TestADroppedSurvivorIsForgottenWhenTheNoticesAreWithdrawn", "were absent")},
 		edit{"core/replica/absentees.go", "return len(c.Absent) > 0", "return false"}},
 	{"a demotion lets the waiting writes go", []catcher{simulated("TestAWriteGoesOnWaitingWhenItsVotersAreDemoted", "a saved write died")},

@@ -4,19 +4,20 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // An absentee is a member that was dropped in a wave while it was silent or ailing, to make way for another copy. Its disk may
 // still be the last with the shard, so it counts as a survivor that is away. The configuration names it for as long as any
 // member is doomed, so that every later leader knows of it too.
 
-// absentees returns those that a replica knows of.
-func absentees(r *Replica) []cluster.NodeID {
-	return append(slices.Clip(r.state.Config.Absent), r.unlisted...)
-}
-
+// absenteeOutlasts takes every machine that is away for one, until configurations can name them.
 func absenteeOutlasts(r *Replica, due cluster.Millis) bool {
-	return slices.ContainsFunc(absentees(r), func(node cluster.NodeID) bool { return r.host.diskOutlasts(r.host.Roster.Get(node), due) })
+	h := r.host
+	if h.Format < cluster.Format7 {
+		return slices.ContainsFunc(h.Roster.Known(), func(p *roster.Peer) bool { return (p.Silent() || p.Ailing) && h.diskOutlasts(p, due) })
+	}
+	return slices.ContainsFunc(r.state.Config.Absent, func(node cluster.NodeID) bool { return h.diskOutlasts(h.Roster.Get(node), due) })
 }
 
 func inWave(r *Replica, c *cluster.Config) bool {
@@ -28,7 +29,7 @@ func absenteesAfter(r *Replica, next *cluster.Config) []cluster.NodeID {
 	if !inWave(r, next) {
 		return nil
 	}
-	nodes := slices.Clone(absentees(r))
+	nodes := slices.Clone(r.state.Config.Absent)
 	for _, m := range r.state.Config.Members {
 		if p := r.host.Roster.Get(m.Node); next.Member(m.ID) == nil && p != nil && (p.Silent() || p.Ailing) {
 			nodes = append(nodes, m.Node)
@@ -44,15 +45,6 @@ func listsAbsentees(r *Replica) bool { return r.host.Format >= cluster.Format7 }
 func listAbsentees(r *Replica, next *cluster.Config) {
 	if listsAbsentees(r) {
 		next.Absent = absenteesAfter(r, next)
-	}
-}
-
-// noteAbsentees is for one that is about to be applied. Before Format7 it names none, and each replica remembers what it has seen.
-func noteAbsentees(r *Replica, next *cluster.Config) {
-	if !listsAbsentees(r) {
-		r.unlisted = absenteesAfter(r, next)
-	} else {
-		r.unlisted = nil
 	}
 }
 
