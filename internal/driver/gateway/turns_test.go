@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
@@ -78,5 +79,24 @@ func TestASlowTryAcrossTagsKeepsItsTurn(t *testing.T) {
 		dial().block("rpush jobs a b")
 		first.expect("$a")
 		second.expect("*[$jobs $b]")
+	})
+}
+
+func TestAWorkerThatWaitsForAnotherShardHoldsUpNoLine(t *testing.T) {
+	backend := commandtest.NewCluster(16)
+	away := backend.ShardOf(router.Call{Tag: cluster.Hash([]byte("working"))})
+	backend.Intercept = func(call router.Call, run func() router.Result) router.Result {
+		if backend.ShardOf(call) != away {
+			return run()
+		}
+		time.Sleep(time.Second)
+		return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Blame: router.OnShard, Shard: away}}
+	}
+	withClients(t, backend, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		dial().block("client setinfo lib-name redis-py", "exists rq:{jobs}", "blmove jobs working left right 0")
+		second := dial().block("blpop jobs 8")
+		time.Sleep(3 * time.Second) // in which it looks once for itself
+		dial().block("rpush jobs a")
+		second.expect("*[$jobs $a]")
 	})
 }

@@ -126,6 +126,7 @@ func (b *blocker) ask(o op, args command.Args, mutes func(reply []byte) bool, th
 		muted = mutes(reply)
 		return muted
 	}
+	o.stalls = func() { b.shared.lines.Leave(&b.seat) }
 	b.came, b.began = b.pipe.now, b.pipe.now // so the wait is not slowness, and uses up no hold
 	b.submit(o, args, func() {
 		if b.shared.lines.Leave(&b.seat); muted {

@@ -69,6 +69,9 @@ func (p *pipeline) withholds(l *lane, err error) bool {
 		return false
 	}
 	l.sent, p.vigil = 1, &vigil{failure: err, failedAt: p.now, lane: l, resting: true}
+	if stalls := l.ops[0].stalls; stalls != nil {
+		stalls()
+	}
 	// A call that was never sent needs no line, since another reaches no node until there is room.
 	if cause, ok := errors.AsType[*router.Error](err); ok && cause.Blame == router.OnShard {
 		p.vigil.seat = p.shared.room.enter(cause.Shard, p.host.Wake)

@@ -77,6 +77,8 @@ type op struct {
 	replied *[]byte
 	// mutes, if not nil, sees the reply, and reports whether the client is not to get it.
 	mutes func(reply []byte) bool
+	// stalls, if not nil, is called when a failure of it is withheld.
+	stalls func()
 	lane  *lane
 	// refusal, on one that is being added, is its answer.
 	refusal error
