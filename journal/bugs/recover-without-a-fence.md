@@ -8,7 +8,8 @@
 
 **Fix.** `recover` stops unless each machine that it gives up is switched off, or the operator passes `--lost-are-off`. From format 7 the atlas has each machine's name, pool and zone. A machine without a known name is never handed to the command.
 
-**Limit.** A row forgets a lost cell's machines once some shard has a leader there again. If a shard moves in before `recover` runs, they are not fenced. That was read, and not shown.
+Two holes were left, both found by reading. A row forgot a lost cell's machines once some shard had a leader there again. It now lists them as unmet, until they are met or fenced.
+And a machine needed no fence if a live one had its name and address. That is also so of a pod which is made anew beside its cut-off self, so it now needs the operator's word.
 
 **Cost.** Scripts that run `recover` need a flag. Each row of the atlas grows by those three strings and an id for each machine; the traffic was not measured. Gateways get none of that.
 

@@ -13,7 +13,9 @@ type CellSummary struct {
 	// Contacts are all of its machines, so that any one survivor leads to it. The
 	// first few are the planner and a spread over the pools.
 	Contacts []Contact `json:"contacts"`
-	// Nameplates are those of the Contacts, so that a recovery can switch off a whole cell. They need Format7.
+	// Unmet were Contacts when the cell lost every machine. They may only be cut off, so they stay until they are met or fenced. They need Format7.
+	Unmet []Contact `json:"unmet,omitempty"`
+	// Nameplates are those of the Contacts and the Unmet, so that a recovery can switch off a whole cell. They need Format7.
 	Nameplates []Nameplate `json:"nameplates,omitempty"`
 	// Pools counts its machines that are staying, by pool.
 	Pools map[PoolID]int `json:"pools"`
@@ -121,7 +123,7 @@ func (s *CellSummary) ShortOfPools() bool { return len(s.Pools) < ReplicationFac
 
 // Brief returns the row with only its first contacts.
 func (s CellSummary) Brief() CellSummary {
-	s.Contacts, s.Nameplates, s.Verdicts = s.Contacts[:min(len(s.Contacts), BriefContacts)], nil, nil
+	s.Contacts, s.Unmet, s.Nameplates, s.Verdicts = s.Contacts[:min(len(s.Contacts), BriefContacts)], nil, nil, nil
 	return s
 }
 

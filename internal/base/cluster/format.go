@@ -38,7 +38,7 @@ const Format6 Format = 6
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
 //   - a configuration's absent nodes and owed write
 //   - transactions that carry each script's source once, and those that pin streams
-//   - the command _recovery, the atlas's nameplates, restores of some hashes by the nodes, and the refusal of older programs' backups and restores
+//   - the command _recovery, the atlas's nameplates and unmet machines, restores of some hashes by the nodes, and the refusal of older programs' backups and restores
 //   - restores' leases, and tokens whose replies are withheld: the commands _lease, _doubt and _vouch. The command _refilled, and its row
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics

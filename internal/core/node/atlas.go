@@ -155,9 +155,10 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 		(len(row.Pools) == 0) != (len(old.Pools) == 0)
 	// Seeds go by the rows to tell whether a cell is full.
 	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.OwnTime != old.OwnTime || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
-	changed := row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
+	row.Unmet = c.unmet(row.Contacts, &old)
+	changed := !slices.Equal(row.Unmet, old.Unmet) || row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || c.lacksNameplates(&old) || (changed && c.now.Mono >= c.rowDue) {
-		row.Nameplates = c.nameplates(row.Contacts, &old)
+		row.Nameplates = c.nameplates(slices.Concat(row.Contacts, row.Unmet), &old)
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
 		c.mergeFirsthand([]cluster.CellSummary{row})
 	}

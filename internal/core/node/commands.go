@@ -12,11 +12,11 @@ import (
 func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	switch c := c.(type) {
 	case *wire.Describe:
-		d := n.describe()
-		if c.Census && n.planning.planner != nil {
-			d.SilentCells = n.cells.silentRows()
+		if c.Census {
+			n.send(from, n.describeAll())
+		} else {
+			n.send(from, n.describe())
 		}
-		n.send(from, d)
 	case *wire.StatusQuery:
 		if n.planning.planner != nil {
 			n.planning.askers.add(from, n.now.Mono)

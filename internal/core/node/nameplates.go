@@ -1,6 +1,11 @@
 package node
 
-import "github.com/spotkv/spotkv/internal/base/cluster"
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
 
 // nameplates returns those for this cell's next row. Of a machine that this node never met, only the old row knows.
 func (c *cells) nameplates(contacts []cluster.Contact, old *cluster.CellSummary) (plates []cluster.Nameplate) {
@@ -30,4 +35,31 @@ func (c *cells) silentRows() (rows []cluster.CellSummary) {
 		}
 	}
 	return rows
+}
+
+// unmet returns the machines of the old row that this node does not know, and that the next row's contacts leave out.
+func (c *cells) unmet(contacts []cluster.Contact, old *cluster.CellSummary) (unmet []cluster.Contact) {
+	for _, m := range slices.Concat(old.Contacts, old.Unmet) {
+		if c.roster.Get(m.ID) == nil && !old.Fences(m.ID) && !slices.Contains(contacts, m) && len(contacts)+len(unmet) < maxContacts && c.format() >= cluster.Format7 {
+			unmet = append(unmet, m)
+		}
+	}
+	return unmet
+}
+
+// describeAll is this node's description, with every other machine that a recovery must ask, and may have to fence.
+func (n *Node) describeAll() *wire.Description {
+	d := n.describe()
+	if n.planning.planner != nil {
+		d.SilentCells = n.cells.silentRows()
+	}
+	if n.host != nil {
+		row := &n.cells.atlas[d.Self.Cell]
+		for _, m := range row.Unmet {
+			if n.roster.Get(m.ID) == nil {
+				d.Machines, d.Silent = append(d.Machines, row.Machine(m)), append(d.Silent, m.ID)
+			}
+		}
+	}
+	return d
 }

@@ -40,5 +40,18 @@ func TestANewcomerToALostCellKnowsWhatItsMachinesAreCalled(t *testing.T) {
 				t.Errorf("at format %d, named is %v for %s", format, named, lost.Name)
 			}
 		}
+		row := newcomer.currentPlanner().Summary()
+		row.Leaderless = false // a shard has moved in
+		newcomer.cells.writeRow(row)
+		w.pass(30 * time.Second)
+		for _, lost := range tables[1] {
+			if wantNames && !slices.ContainsFunc(newcomer.describeAll().Machines, func(m cluster.Machine) bool { return m.ID == lost.ID && m.Name == lost.Name }) {
+				t.Errorf("once the cell has a shard, a recovery is not told of %s", lost.Name)
+			}
+			newcomer.roster.Condemn([]cluster.NodeID{lost.ID}, true)
+		}
+		if w.pass(30 * time.Second); len(w.nodes[0].cells.atlas[1].Unmet) > 0 {
+			t.Error("the row keeps machines that are fenced")
+		}
 	}
 }

@@ -23,6 +23,10 @@ const (
 	fullCheckpointInterval = time.Second
 	// releaseTime is long enough for the tables that a snapshot held to be deleted, and for the disk's figure to show it.
 	releaseTime = 2 * time.Second
+	// shortLately outlasts the swings of a disk at its limit.
+	shortLately = time.Minute
+	// backupIdle is how long a full disk waits for a backup that may have been killed.
+	backupIdle = 10 * time.Minute
 )
 
 // space is what the node last found its replicas to take, in bytes.
@@ -34,6 +38,10 @@ type space struct {
 	spares int64
 	// releasedBy is when the space that routine snapshots held will be back. It is zero while the disk has some to spare.
 	releasedBy time.Duration
+	// cutsFreedBy is the same for the snapshots that backups need. Until shortUntil, the disk has lately been short without any.
+	// shortAnyway says whether that was so when they began.
+	cutsFreedBy, shortUntil time.Duration
+	shortAnyway             bool
 }
 
 func (s *space) reserve() int64 {
@@ -93,6 +101,25 @@ func (s *space) awaitsRelease() bool {
 	return s.now.Mono < s.releasedBy
 }
 
+// keepsCutsFor returns how long a backup may be idle before its snapshots go. They must never be why a machine is full. But
+// one that is full anyway must still be backed up, so there they stay for as long as removals have room.
+func (s *space) keepsCutsFor() time.Duration {
+	short := s.diskSpare() < s.margin()
+	if s.now.Mono >= s.cutsFreedBy {
+		if short {
+			s.shortUntil = s.now.Mono + shortLately
+		}
+		s.shortAnyway = s.now.Mono < s.shortUntil
+	}
+	switch {
+	case !short:
+		return replica.KeepFor
+	case s.shortAnyway && !s.chokes(true):
+		return backupIdle
+	}
+	return 0
+}
+
 func (s *space) measure() {
 	s.used, s.largest = s.host.Sizes()
 	s.spares = replica.SpareBytes(s.host)
@@ -106,7 +133,9 @@ func (s *space) tick() {
 	}
 	s.measureAt = s.now.Mono + spaceInterval
 	s.measure()
-	s.host.TidyKept(s.diskSpare() < s.margin())
+	if s.host.TidyKept(s.keepsCutsFor()) {
+		s.cutsFreedBy = s.now.Mono + releaseTime
+	}
 	s.host.SetRoom(s.diskSpare() - s.margin())
 	// Half a margin keeps a machine at the limit from flooding its cell with news.
 	full := (!s.awaitsRelease() && s.spare() < 0) || (wasFull && s.spare() < s.margin()/2)

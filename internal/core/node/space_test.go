@@ -112,3 +112,28 @@ func TestThePlannerHearsOnlyOfALastingLossOfSpace(t *testing.T) {
 		t.Errorf("after %v it reports %d of %d bytes", waited, n.steadyLimit(), n.space.limit())
 	}
 }
+
+func TestOnlyAMachineThatIsFullAnywayKeepsABackupsSnapshots(t *testing.T) {
+	const ample, short = 2 * leastReserve, leastReserve - 1
+	n, d := fetchingNode(t, nil), &diskWith{}
+	n.env.Disk = d
+	for i, step := range []struct {
+		free    int64
+		keeping bool
+		want    time.Duration
+	}{
+		{ample, false, replica.KeepFor},
+		{short, true, 0},
+		{short, false, backupIdle},
+		{ample, true, replica.KeepFor},
+		{short, true, backupIdle},
+		{leastReserve/2 - 1, true, 0},
+	} {
+		if n.now.Mono += shortLately; step.keeping {
+			n.space.cutsFreedBy = n.now.Mono + releaseTime
+		}
+		if d.free = step.free; n.space.keepsCutsFor() != step.want {
+			t.Errorf("step %d: it keeps them for %v", i, n.space.keepsCutsFor())
+		}
+	}
+}

@@ -18,8 +18,8 @@ import (
 // A backup needs each shard as it was before it crossed the backup's cut (txns.Cuts). So just before
 // a replica crosses one, it keeps a snapshot. That is only in memory, and losing it costs only the backup.
 
-// keepFor ends the snapshots of a backup that was interrupted and never resumed.
-const keepFor = 24 * time.Hour
+// KeepFor ends the snapshots of a backup that was interrupted and never resumed.
+const KeepFor = 24 * time.Hour
 
 // keptSnapshot is a replica as it was before it crossed the cuts above after, up to upTo.
 type keptSnapshot struct {
@@ -65,16 +65,18 @@ func (r *Replica) dropKept(unwanted func(keptSnapshot) bool) {
 	})
 }
 
-// TidyKept drops the kept snapshots whose backups have ended, and all of them if the disk is short of space.
-func (h *Host) TidyKept(short bool) {
+// TidyKept drops the kept snapshots whose backups have ended, or have asked this node for nothing within some time.
+// It reports whether there were any.
+func (h *Host) TidyKept(idle time.Duration) bool {
 	if h.keptBytes == 0 {
-		return
+		return false
 	}
 	for _, r := range h.ordered {
 		r.dropKept(func(k keptSnapshot) bool {
-			return short || h.now-k.since > keepFor || !r.state.Ledger.Txns.Cuts().OpenBetween(k.after, k.upTo)
+			return h.now-max(k.since, h.backupAsked) >= idle || h.now-k.since > KeepFor || !r.state.Ledger.Txns.Cuts().OpenBetween(k.after, k.upTo)
 		})
 	}
+	return true
 }
 
 // OpenSnapshot returns a shard as applied here, or as it was before it crossed the request's cut.
@@ -101,6 +103,9 @@ func (h *Host) OpenSnapshot(q *wire.SnapshotRequest) (Snapshot, error) {
 		state := r.state
 		state.Tail = r.log.after(r.Applied())
 		s.State = codec.Marshal(&state)
+	}
+	if q.Cut != 0 {
+		h.backupAsked = h.now
 	}
 	crossed := q.Cut != 0 && r.state.Ledger.Txns.Cuts().Crossed >= q.Cut
 	at := slices.IndexFunc(r.kept, func(k keptSnapshot) bool { return k.after < q.Cut && q.Cut <= k.upTo })

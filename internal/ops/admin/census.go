@@ -49,7 +49,7 @@ func (c *Client) takeCensus(ctx context.Context, v *view) ([]census, error) {
 		}
 		v.learn(d.Self.Cell, d.Planner, machinesOf(d), d.Atlas)
 		for _, row := range d.SilentCells {
-			for _, contact := range row.Contacts {
+			for _, contact := range slices.Concat(row.Contacts, row.Unmet) {
 				v.learn(row.Cell, 0, []cluster.Machine{row.Machine(contact)}, nil)
 			}
 		}

@@ -59,7 +59,7 @@ func TestNoSwitchIsGivenAnAddressInPlaceOfAName(t *testing.T) {
 	}}}
 	plan := &Recovery{Fenced: []cluster.NodeID{1, 2, 3, 4}}
 	plan.chooseSwitches([]*cellRecovery{cell}, []cluster.Machine{{ID: 5, Name: "wiped", Addr: "d:1"}}, true)
-	if len(plan.SwitchOff) != 1 || !slices.Equal(plan.TakenForOff, []cluster.NodeID{2, 3}) {
+	if len(plan.SwitchOff) != 1 || !slices.Equal(plan.TakenForOff, []cluster.NodeID{2, 3, 4}) {
 		t.Errorf("it switches off %v, and needs the operator's word for %d", plan.SwitchOff, plan.TakenForOff)
 	}
 }
@@ -70,5 +70,16 @@ func TestAPlanHasTheHashesOfOnlyTheShardsThatItRecreates(t *testing.T) {
 	}}})
 	if want := []cluster.HashRange{twoCells.Hashes(1, 2)}; !slices.Equal(plan.Recreated, want) {
 		t.Errorf("got %v, want %v", plan.Recreated, want)
+	}
+}
+
+func TestAReplicaThatAwaitsItsFirstCopyNeedNotStoreTheFence(t *testing.T) {
+	cell := &cellRecovery{repairs: []Repair{{Node: 1}}}
+	s := &Survivor{Node: 2, Ailing: true, Inspection: wire.Inspection{Replicas: []wire.ReplicaFacts{{Replica: 6}}}}
+	if cell.hasPart(s) {
+		t.Error("the recovery waits for a disk that has no copy")
+	}
+	if s.Replicas[0].Config = cluster.NewConfig([]cluster.Machine{{ID: 2}}); !cell.hasPart(s) {
+		t.Error("it does not wait for one that has")
 	}
 }

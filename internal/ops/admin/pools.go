@@ -113,17 +113,21 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 			p.Wanted = p.Staying + p.Leaving + p.Silent
 			continue
 		}
-		need, like := poolOps/sizing.Ops, p
-		if p.measured == 0 {
-			like = &all
-		}
-		if like.measured > 0 {
+		forBytes := func(like *Pool) float64 {
 			space := like.space / like.measured
 			usable := sizing.Fill * space
 			if standbys {
 				usable = min(usable, max(standbySpace(space, replica), replica))
 			}
-			need = max(need, poolBytes/usable)
+			return poolBytes / usable
+		}
+		need := poolOps / sizing.Ops
+		switch {
+		case p.measured > 0:
+			// Machines may only seem small, since another program has filled their disks. New ones will show that, so a pool at most doubles for it.
+			need = max(need, min(forBytes(p), max(forBytes(&all), 2*max(p.measured, float64(p.Staying)))))
+		case all.measured > 0:
+			need = max(need, forBytes(&all))
 		}
 		p.Wanted = max(int(math.Ceil(need)), least)
 		if p.full && p.measured == 0 { // its machines may be smaller than the others, which one more will show

@@ -55,7 +55,7 @@ func TestMachinesWanted(t *testing.T) {
 	}
 }
 
-func TestOpenBugAMostlyFilledDiskMakesItsPoolWantManyMachines(t *testing.T) {
+func TestAMostlyFilledDiskDoesNotMakeItsPoolWantManyMachines(t *testing.T) {
 	status := Status{Spec: cluster.Spec{Cells: 1}, Shards: wire.ShardCounts{Total: 84}}
 	for i := range 7 {
 		status.Machines = append(status.Machines, wire.MachineStatus{
@@ -65,9 +65,16 @@ func TestOpenBugAMostlyFilledDiskMakesItsPoolWantManyMachines(t *testing.T) {
 	filled := &status.Machines[0]
 	filled.Replicas, filled.Bytes, filled.Room = 2, 2, 1
 	if pools := status.SumPools(Sizing{Fill: 0.5, Ops: 1000}); pools[0].Wanted > 2*pools[1].Wanted {
-		t.Skipf("expected to fail: its pool wants %d machines, and the others %d (journal/bugs/wanted-after-a-filled-disk.md)", pools[0].Wanted, pools[1].Wanted)
+		t.Errorf("its pool wants %d machines, and the others %d", pools[0].Wanted, pools[1].Wanted)
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+	for range 10 { // new machines show that the pool's are small indeed
+		for wanted := status.SumPools(Sizing{Fill: 0.5, Ops: 1000})[0].Wanted; len(status.Machines) < 6+wanted; {
+			status.Machines = append(status.Machines, status.Machines[0])
+		}
+	}
+	if got := len(status.Machines) - 6; got != 47 {
+		t.Errorf("a pool of small machines grew to %d", got)
+	}
 }
 
 func TestMachinesWantedLeaveRoomForStandbys(t *testing.T) {

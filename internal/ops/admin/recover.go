@@ -383,9 +383,10 @@ func (c *Client) inspectTwins(ctx context.Context, cell *cellRecovery, shards Sc
 }
 
 // hasPart reports whether a survivor has a copy of a shard that is to be rebuilt, or is to get one.
+// A replica that still waits for its first copy has none, and on a full disk never will.
 func (cell *cellRecovery) hasPart(s *Survivor) bool {
 	return slices.ContainsFunc(cell.repairs, func(r Repair) bool {
-		return r.Node == s.Node || slices.ContainsFunc(s.Replicas, func(facts wire.ReplicaFacts) bool { return facts.Shard == r.Shard() })
+		return r.Node == s.Node || slices.ContainsFunc(s.Replicas, func(facts wire.ReplicaFacts) bool { return facts.Shard == r.Shard() && len(facts.Config.Members) > 0 })
 	})
 }
 

@@ -26,7 +26,7 @@ var ErrMayBeOn = errors.New("nothing shows that the lost machines are off, and i
 
 // chooseSwitches sorts the machines that a plan fences into those to switch off and those that are only taken to be off.
 // A switch goes by name or address, so it is spared a machine that lacks either, or shares one with a machine that answers.
-// One that shares both has started again with an empty disk, so its past self needs no switch.
+// Even one that shares both may still run: a pod is made anew while its cut-off self goes on.
 func (r *Recovery) chooseSwitches(cells []*cellRecovery, answering []cluster.Machine, haveSwitch bool) {
 	known := map[cluster.NodeID]cluster.Machine{}
 	for _, cell := range cells {
@@ -37,11 +37,9 @@ func (r *Recovery) chooseSwitches(cells []*cellRecovery, answering []cluster.Mac
 	for _, id := range r.Fenced {
 		m := known[id]
 		named := m.Name != "" && m.Addr != "" && (m.Name != m.Addr || m.Version > 0) // a node calls one that it never met by its address
-		switch {
-		case slices.ContainsFunc(answering, func(live cluster.Machine) bool { return live.Addr == m.Addr && live.Name == m.Name }):
-		case haveSwitch && named && !slices.ContainsFunc(answering, func(live cluster.Machine) bool { return live.Addr == m.Addr || live.Name == m.Name }):
+		if haveSwitch && named && !slices.ContainsFunc(answering, func(live cluster.Machine) bool { return live.Addr == m.Addr || live.Name == m.Name }) {
 			r.SwitchOff = append(r.SwitchOff, m)
-		default:
+		} else {
 			r.TakenForOff = append(r.TakenForOff, id)
 		}
 	}
