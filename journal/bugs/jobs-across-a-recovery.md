@@ -15,3 +15,9 @@ A backup that begins after the loss needed [another fix](resume-after-recover-is
 **Cost.** One more read of each shard for a backup, and two for a restore. Nothing is checked below format 7.
 
 **Test.** `internal/ops/backup/recoveries_test.go`, `test/faults/backup_across_recover.py` and `restore_across_recover.py`.
+
+## Two holes that a later model tester found
+
+A backup that lost its cut asked for the recoveries anew, and so exited with 0 without 92 of 1,600 keys. It now keeps those of its first cut (`TestABackupThatStartsAgainStillKnowsOfARecoverySinceItBegan`, `backup_restarts_across_recover.py`).
+
+After a second recovery, `restore --hashes` took a backup from between the two. That backup is now [partial](resume-after-recover-is-whole.md) (`restore_hashes_after_two_recoveries.py`).

@@ -73,11 +73,23 @@ type Inspect struct {
 	Token  uint64            `cbor:",omitempty"`
 	// All asks for every replica, and for Depths. Release 0.7, whose shards do not split, goes by Shards.
 	All bool `cbor:",omitempty"`
+	// Pending asks for the replicas' open transactions. Releases up to 0.8 tell of none.
+	Pending bool `cbor:",omitempty"`
+}
+
+// Pending sums up the transactions with one home that hold locks in a shard.
+type Pending struct {
+	Shard, Home cluster.ShardID
+	// Others are their other shards, if this is the home.
+	Others []cluster.ShardID
+	// Rows are the starts of some that they have locked.
+	Rows [][]byte
 }
 
 // Inspection answers Inspect.
 type Inspection struct {
 	Replicas []ReplicaFacts
+	Pending  []Pending `cbor:",omitempty"`
 	// Time is the date as the node knows it.
 	Time cluster.Millis
 	// Twin is the address of the last other process that has shown itself to run as this node. It may have stopped since.

@@ -50,7 +50,9 @@ func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 				facts.AsOf += inspection.Time - n.time
 			}
 			facts.Unled = facts.Unled || (n.awakeSince != 0 && !facts.Config.Quorum(facts.Config.Select(inTouch)))
-			inspection.Replicas = append(inspection.Replicas, facts)
+			if inspection.Replicas = append(inspection.Replicas, facts); ask.Pending {
+				inspection.Pending = append(inspection.Pending, r.Transactions().Pending(shard)...)
+			}
 		} else if n.host.Starting(shard) {
 			return
 		}

@@ -27,6 +27,7 @@ type fleet struct {
 	replicas int
 	// uncounted gives the machines replicas, whatever the planners say.
 	uncounted   bool
+	pending     []wire.Pending
 	silentCells []cluster.CellSummary
 	// added lists the second cell, whatever the spec says.
 	added    bool
@@ -94,7 +95,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		if f.replicas == 0 && !f.uncounted {
 			return &wire.Inspection{}
 		}
-		return &wire.Inspection{Twin: f.twins[self.ID], Replicas: []wire.ReplicaFacts{
+		return &wire.Inspection{Pending: f.pending, Twin: f.twins[self.ID], Replicas: []wire.ReplicaFacts{
 			{Replica: cluster.ReplicaID(self.ID), LastIndex: uint64(self.ID), Config: voters(5)},
 			{Shard: 1, HasLeader: true, AsOf: cluster.Millis(self.ID), Events: new(uint16(self.ID)), Shut: self.ID == 7},
 		}}

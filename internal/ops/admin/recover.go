@@ -59,6 +59,8 @@ type Recovery struct {
 	TakenForOff []cluster.NodeID
 	// Recreated has the hashes of the shards that come back empty.
 	Recreated []cluster.HashRange
+	// Stranded has the other shards that may drop a confirmed transaction, each with some of its keys.
+	Stranded map[cluster.ShardID][]string
 	// Spared are the repairs that are left undone, since they would delete damaged copies that matter.
 	Spared []Repair
 	// Unfenced are the lost machines that are left unfenced for the sake of those shards, which holds up their cells' other repairs.
@@ -159,6 +161,11 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	}
 	plan := summarize(cells)
 	plan.chooseSwitches(cells, answering, options.SwitchOff != nil)
+	if plan.Risky() {
+		if err := c.findStranded(ctx, plan, cells[0].spec.ID, answering); err != nil {
+			return nil, err
+		}
+	}
 	if options.Planned != nil {
 		options.Planned(plan)
 	}
@@ -207,7 +214,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	}
 	shown := plan
 	plan = summarize(cells)
-	if plan.SwitchOff, plan.TakenForOff = shown.SwitchOff, shown.TakenForOff; plan.Risky() && !options.AcceptDataLoss {
+	if plan.SwitchOff, plan.TakenForOff, plan.Stranded = shown.SwitchOff, shown.TakenForOff, shown.Stranded; plan.Risky() && !options.AcceptDataLoss {
 		return plan, ErrDataLoss
 	}
 	if plan.worseThan(shown) {

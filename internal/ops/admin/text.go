@@ -98,6 +98,7 @@ func (r *Recovery) String() string {
 		}
 		lines = append(lines, fmt.Sprintf("%s; %v.", how, repair.Loss))
 	}
+	lines = append(lines, r.describeStranded()...)
 	for _, repair := range r.Spared {
 		lines = append(lines, fmt.Sprintf("Leave %s down: its latest copies, on %s, have bad blocks.", ShardLabel(repair.Shard()), r.list(repair.Discards)))
 	}

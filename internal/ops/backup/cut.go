@@ -38,7 +38,7 @@ var (
 // atOneCut runs a backup or an export at a cut, and again at a new one if a shard has lost that.
 // It leaves the last cut open if that can be resumed.
 func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable bool, copyAll func(*reader) error) error {
-	for tries := 1; ; tries, cut = tries+1, (&Cut{}) {
+	for tries := 1; ; tries, cut = tries+1, cut.next() {
 		r, err := newReader(from, o)
 		if err != nil {
 			return err
@@ -72,6 +72,9 @@ type Cut struct {
 	// lastStepOf. What was read holds only if that is still its last step before the cut.
 	Untold map[cluster.ShardID]uint64 `json:"untold,omitempty"`
 }
+
+// next returns the one to take the place of a cut that is lost. The backup has still begun before any later recovery.
+func (c *Cut) next() *Cut { return &Cut{Recoveries: c.Recoveries} }
 
 // MarshalJSON may be called while shards are being copied.
 func (c *Cut) MarshalJSON() ([]byte, error) {
@@ -151,7 +154,7 @@ func (r *reader) everywhere(do func(cluster.Range) error) {
 func (r *reader) begin(ctx context.Context, cut *Cut) {
 	r.cut, r.began = cut, time.Now().UTC()
 	highest, writable := wire.Cut(r.began.UnixMicro()), []cluster.ShardID{}
-	allAnswered, asksRecoveries := true, cut.Number == 0 && r.cluster.Format() >= cluster.Format7
+	allAnswered, asksRecoveries := true, cut.Number == 0 && cut.Recoveries == nil && r.cluster.Format() >= cluster.Format7
 	if asksRecoveries {
 		cut.Recoveries = &Recoveries{}
 	}

@@ -50,3 +50,15 @@ func TestARecreatedShardIsNotFilledFromALaterBackup(t *testing.T) {
 	_, err = m.Restore(t.Context(), dir, target, Keep, o)
 	must(t, err)
 }
+
+func TestABackupThatStartsAgainStillKnowsOfARecoverySinceItBegan(t *testing.T) {
+	source := commandtest.NewCluster(int(sampleSpec.Shards))
+	r := &reader{machines: &machines{cluster: source}}
+	r.begin(t.Context(), &Cut{})
+	source.Shard(0).Recovery = 7
+	r.begin(t.Context(), r.cut.next())
+	state := replica.State{Config: cluster.Config{Skipped: cluster.IDRanges{{To: 7}}}}
+	if err := r.accept(moment{Spec: sampleSpec, Request: wire.SnapshotRequest{Cut: r.cut.Number}}, &state); !errors.Is(err, errRebuilt) {
+		t.Errorf("got %v", err)
+	}
+}

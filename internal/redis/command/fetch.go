@@ -154,3 +154,12 @@ func (p *piece) addRows(span rows.Span, most int) {
 	})
 	p.encoded = appendImageSpan(p.encoded, span)
 }
+
+// KeyOfRow is the opposite of KeyRow. It reports false for any other row.
+func KeyOfRow(row []byte) ([]byte, bool) {
+	if len(row) < nameOffset {
+		return nil, false
+	}
+	h := parseHead(row)
+	return h.name, h.class == keyRows
+}
