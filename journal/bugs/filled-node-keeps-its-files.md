@@ -1,4 +1,4 @@
-# A filled node that has been replaced keeps its files (open)
+# A filled node that had been replaced kept its files
 
 **Found by** a model-made attempt to break [the fix for filled disks](others-fill-every-disk.md).
 
@@ -7,10 +7,11 @@ A second form came with that fix: the node gives its reserve up during a pause o
 
 **Cause.** By reading: an ailing node goes on taking entries, and the jobs that are queued ahead of a deletion use the reserve up.
 
-**Fix.** A node that has given its reserve up is only full, and its shards [drop it](../spare-copies.md) before the writes come. For one that stays ailing there is none. A deletion could pass the jobs of replicas that are to be deleted too.
+**Fix.** A node that has given its reserve up is only full, and its shards [drop it](../spare-copies.md) before the writes come. For one that stays ailing, a deletion on a full disk now passes the jobs ahead of it, and their checkpoints leave its shard out (`store/overtake.go`).
+It passes none that stores a new replica, since that may inherit its rows.
 
 **What else was tried.** Nothing.
 
 **Cost.** None.
 
-**Test.** `test/faults/spent_then_drop.py` passes; its `REFILL=1` was not run again. `ailing_keeps_its_files.py` is expected to fail.
+**Test.** `test/faults/spent_then_drop.py` passes; its `REFILL=1` was not run again. `ailing_keeps_its_files.py`, and `TestADropPassesACheckpointThatTheReserveCannotHold`.

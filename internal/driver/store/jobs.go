@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -32,18 +33,20 @@ type job struct {
 	next   *version
 	staged *file
 	drop   bool
+	// overtook means that a drop has taken effect before its turn.
+	overtook atomic.Bool
 }
 
 // Checkpoint implements disk.Disk.
 func (s *Store) Checkpoint(carry []disk.LogRecord, shards []disk.ShardChanges, done func()) {
 	j := &job{done: done, logged: make(chan struct{}), shards: slices.Clone(shards)}
 	j.logStart = s.log.append(carry, nil, j.logged)
-	s.jobs.push(j)
+	s.jobs.push(s.backlog.add(j))
 }
 
 // Install implements disk.Disk. The rows come from Stage, or are nil for none.
 func (s *Store) Install(shard cluster.ShardID, span rows.Span, state []byte, staged disk.Staged, done func()) {
-	s.jobs.push(installJob(shard, span, state, staged, done))
+	s.jobs.push(s.backlog.add(installJob(shard, span, state, staged, done)))
 }
 
 // Bequeath implements disk.Disk.
@@ -53,7 +56,7 @@ func (s *Store) Bequeath(shard cluster.ShardID, span rows.Span, state []byte, st
 		s.reserve.drops.Add(1)
 		j.next, j.drop = nil, true
 	}
-	s.jobs.push(j)
+	s.jobs.push(s.backlog.add(j))
 }
 
 func installJob(shard cluster.ShardID, span rows.Span, state []byte, staged disk.Staged, done func()) *job {
@@ -70,15 +73,15 @@ func (s *Store) Drop(shard cluster.ShardID, _ rows.Span, done func()) {
 	s.reserve.drops.Add(1)
 	j := &job{done: done, shard: shard, drop: true}
 	if done == nil && s.Free() >= tightBelow {
-		s.jobs.pushWithin(j, dropDelay)
+		s.jobs.pushWithin(s.backlog.add(j), dropDelay)
 	} else {
-		s.jobs.push(j)
+		s.jobs.push(s.backlog.add(j))
 	}
 }
 
 // SaveIdentity implements disk.Disk.
 func (s *Store) SaveIdentity(identity []byte, done func()) {
-	s.jobs.push(&job{done: done, identity: identity})
+	s.jobs.push(s.backlog.add(&job{done: done, identity: identity}))
 }
 
 func (s *Store) work() {
@@ -132,6 +135,7 @@ func (s *Store) replace(jobs []*job) error {
 		return err
 	}
 	err := s.commit(newFiles || len(out.files) > 0, func(c *change) {
+		s.backlog.advance(len(jobs))
 		for i, j := range jobs {
 			for _, v := range heirs[i] {
 				v.succeed(cmp.Or(c.shards[j.shard], s.catalog.shards[j.shard]))
@@ -166,7 +170,8 @@ func (s *Store) checkpoint(j *job) error {
 	threads.Need()
 	out := output{store: s, fs: s.fs}
 	defer out.release()
-	versions, err := out.writeChanges(j.shards)
+	gone := s.backlog.gone()
+	versions, err := out.writeChanges(slices.DeleteFunc(slices.Clone(j.shards), func(c disk.ShardChanges) bool { return gone[c.Shard] }))
 	if err != nil {
 		return err
 	}
@@ -174,9 +179,11 @@ func (s *Store) checkpoint(j *job) error {
 		return err
 	}
 	err = s.commit(len(out.files) > 0, func(c *change) {
+		gone = s.backlog.gone()
+		s.backlog.advance(1)
 		c.mark = &logMark{s.log.salt, j.logStart}
 		var old *version // a shard's children follow it
-		for _, v := range versions {
+		for _, v := range slices.DeleteFunc(versions, func(v *version) bool { return gone[v.shard] }) {
 			if own := s.catalog.shards[v.shard]; own != nil {
 				old = own
 			}

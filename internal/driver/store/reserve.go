@@ -26,6 +26,8 @@ type reserve struct {
 	// drops counts those that are not done, and needed says that the disk was full while they waited.
 	drops  atomic.Int64
 	needed atomic.Bool
+	// blocked is signalled each time that it is.
+	blocked chan struct{}
 	// asked says that the node wants the space, and minor that the file would be small beside the rows.
 	asked, minor atomic.Bool
 
@@ -52,6 +54,7 @@ func (r *reserve) onFull() {
 	if r.drops.Load() > 0 {
 		r.needed.Store(true)
 		r.giveUp()
+		signal(r.blocked)
 	}
 }
 

@@ -64,6 +64,7 @@ type Store struct {
 	lastFile  atomic.Uint64
 
 	jobs       queue[*job]
+	backlog    backlog
 	chores     queue[func()]
 	compactors [2]compactor
 	// busy has the tables that are being merged. The catalog's lock guards it.
@@ -118,6 +119,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.patient = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}
 	s.fs, s.reserve.fs, s.reserve.path = s.patient, d.fs, d.data(reserveName)
 	s.jobs.wake, s.chores.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.reserve.blocked = make(chan struct{}, 1)
 	contents, err := s.open()
 	if err != nil {
 		s.Close()
@@ -133,6 +135,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.workers.Go(s.log.run)
 	s.workers.Go(s.log.keepSpare)
 	s.workers.Go(s.work)
+	s.workers.Go(s.overtake)
 	s.workers.Go(s.tidy)
 	s.workers.Go(s.scrub)
 	s.workers.Go(s.watchFiles)
