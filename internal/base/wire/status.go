@@ -55,6 +55,8 @@ type CellStatus struct {
 	Hotspots Hotspots  `json:"-" cbor:"hotspots"`
 	// Clients is nil unless gateways report to this planner.
 	Clients *Clients `json:"-" cbor:"clients,omitempty"`
+	// Early means that the planner awaits reports which may tell of the Unknown shards.
+	Early bool `cbor:",omitempty" json:"-"`
 }
 
 // Wait is a number of shards and, as the rest of a sentence about them, what they wait for.

@@ -116,6 +116,7 @@ func (p *Planner) Informed() bool {
 // Status returns the planner's view of its cell.
 func (p *Planner) Status() *wire.CellStatus {
 	status := &wire.CellStatus{Cell: p.cell, Planner: p.self, Copies: p.repairs + p.moves, NoStandbys: !p.standbys, Unknown: len(p.shards) - p.known}
+	status.Early = status.Unknown > 0 && !p.Informed()
 	counts := &status.Shards
 	byState := [...]*int{&counts.Unavailable, &counts.Parked, &counts.Degraded, &counts.Healthy}
 	var worst []finding

@@ -78,7 +78,8 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 	atlas := v.seeds[0].Atlas
 	heard := map[cluster.CellID]bool{}
 	round, began, relayed := 0, time.Now(), make([]bool, len(v.cells))
-	err = v.converse(ctx, c.timeout, quickResend, func() {
+	handedOver := make([]bool, len(v.cells)) // the machine that was named as the planner has named another
+	ask := func() {
 		// With many cells, answers are mostly late because this machine is busy with them.
 		if round++; round > 1 && round%(1+len(v.cells)/4) != 0 {
 			return
@@ -89,13 +90,17 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 				v.askCell(cell, &wire.StatusQuery{Relay: answers[cell] == nil && time.Since(began) > c.timeout/3})
 			}
 		}
-	}, func(from cluster.NodeID, reply wire.Control) bool {
+	}
+	take := func(from cluster.NodeID, reply wire.Control) bool {
 		switch reply := reply.(type) {
 		case *wire.Description:
 			if v.seeds.disowns(reply) {
 				break
 			}
 			heard[reply.Self.Cell] = true
+			if cell := int(reply.Self.Cell); cell < len(v.cells) && v.cells[cell].planner == from && reply.Planner != from {
+				handedOver[cell] = true
+			}
 			if v.learn(reply.Self.Cell, reply.Planner, machinesOf(reply), reply.Atlas) && v.cells[reply.Self.Cell].asked <= 1 {
 				v.askPlanner(reply.Self.Cell, &wire.StatusQuery{})
 			}
@@ -107,12 +112,20 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 			}
 		}
 		for cell, answer := range answers {
-			if answer == nil && (!vacant(answers, cell) || time.Since(began) < slowResend) {
+			if (answer != nil && answer.Early) || (answer == nil && (!vacant(answers, cell) || time.Since(began) < slowResend)) {
 				return false
 			}
 		}
 		return true
-	})
+	}
+	err = v.converse(ctx, c.timeout, quickResend, ask, take)
+	for cell := range answers {
+		// A machine that has just started needs as long again to find that those before it are dead.
+		if errors.Is(err, errNoAnswer) && (answers[cell] == nil || answers[cell].Early) && handedOver[cell] {
+			err = v.converse(ctx, c.timeout, quickResend, ask, take)
+			break
+		}
+	}
 	if err != nil && !errors.Is(err, errNoAnswer) {
 		return nil, fmt.Errorf("ask the planners: %w", err)
 	}
@@ -174,5 +187,8 @@ func merge(spec cluster.Spec, atlas cluster.Atlas, cells []*wire.CellStatus, hea
 	status.StandbyOutlook = mergeOutlooks(status.Cells)
 	status.Hotspots = mergeHotspots(cells, status.Machines)
 	status.Advice = status.advise(heard)
+	if slices.ContainsFunc(cells, func(cell *wire.CellStatus) bool { return cell != nil && cell.Early }) {
+		status.Advice = append(status.Advice, "Some machines have yet to report to their planner, so shards may count as unavailable though they serve. Ask again.")
+	}
 	return status
 }
