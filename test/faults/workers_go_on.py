@@ -120,7 +120,7 @@ def story():
     await_jobs(BACKLOG, lambda: {"Sidekiq": SIDEKIQ_THREADS, "BullMQ": client.insist("LLEN", "bull:orders:active")})
     # A worker that loses its connection with a job in hand may drop that, or exit, on Valkey too.
     lib.need(lib.within(60, lambda: client("EXISTS", "unacked", "queue:default", "bull:orders:wait") == 0 and
-                        "Starting BLMOVE" in open("RQ.log").readlines()[-1]), "the workers do not come to rest")
+                        "dequeueing jobs" in open("RQ.log").readlines()[-1]), "the workers do not come to rest")
     server.terminate()
     server.wait()
     serve()
