@@ -59,6 +59,8 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/absentees.go", "return r.host.Format >= cluster.Format7", "return false"}},
 	{"a dropped survivor is forgotten during an upgrade", []catcher{simulated("TestADroppedSurvivorIsMissedDuringAnUpgrade", "a saved write died")},
 		edit{"core/replica/absentees.go", "if h.Format < cluster.Format7 {", "if false {"}},
+	{"every replica is offered to a machine that takes no offer", []catcher{simulated("TestOffersDoNotJamTheRescue", "have no copy")},
+		edit{"core/node/fetch.go", "m.Index = 1", ""}},
 	{"a dropped survivor is missed after its wave", []catcher{simulated("TestADroppedSurvivorIsForgottenWhenTheNoticesAreWithdrawn", "were absent")},
 		edit{"core/replica/absentees.go", "return len(c.Absent) > 0", "return false"}},
 	{"a demotion lets the waiting writes go", []catcher{simulated("TestAWriteGoesOnWaitingWhenItsVotersAreDemoted", "a saved write died")},

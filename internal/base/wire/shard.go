@@ -37,7 +37,7 @@ const (
 	// it is to keep its rows, since the shard is short of copies. Hint is the sender's own id, if its shard has ever been recovered.
 	// Only a leader names its Term. To a salvaged copy of a parked shard, Index is the leader's node. Commit is the shard's depth.
 	Removed
-	// Missing says that the node has no such replica. With Reject it wants none.
+	// Missing says that the node has no such replica. With Reject it wants none. In answer to a salvage, an Index of one says that it takes no offer at all for now.
 	Missing
 	// Settled tells a candidate that the entry at Index with LogTerm is committed. With Reject a damaged replica tells those that could mend it.
 	Settled

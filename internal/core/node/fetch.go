@@ -107,7 +107,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	case wanted && replica.OrdersSpare(order) && len(q.queue) >= maxQueuedForSpare:
 	case wanted && !q.offers.refuses(order, q.now.Mono) && (q.host.Replica(order.Shard) != nil || q.hasRoomFor(order)):
 		if order.Replica == cluster.Salvaged { // or its sender may not repeat it in time
-			q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Shard: order.Shard, From: order.Replica, To: order.Leader})
+			q.answer(leader, order, false)
 		}
 		if !q.offers.putsOff(order, q.now.Mono) {
 			q.queue, q.next = append(q.queue, &fetch{Fetch: *order, ordered: q.now.Mono}), 0
@@ -118,8 +118,14 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	}
 }
 
-func (q *fetches) refuse(leader cluster.NodeID, order *wire.Fetch) {
-	q.out.Shard(q.roster.Contact(leader), &wire.ShardMessage{Kind: wire.Missing, Reject: true, Shard: order.Shard, From: order.Replica, To: order.Leader})
+func (q *fetches) refuse(leader cluster.NodeID, order *wire.Fetch) { q.answer(leader, order, true) }
+
+func (q *fetches) answer(leader cluster.NodeID, order *wire.Fetch, refuses bool) {
+	m := wire.ShardMessage{Kind: wire.Missing, Reject: refuses, Shard: order.Shard, From: order.Replica, To: order.Leader}
+	if order.Replica == cluster.Salvaged && q.now.Mono < q.offers.usedUntil {
+		m.Index = 1
+	}
+	q.out.Shard(q.roster.Contact(leader), &m)
 }
 
 // yieldsTo reports whether another order takes the place of the one that is queued. A leader's goes before a salvage, and

@@ -65,7 +65,7 @@ func (s *salvage) tick(r *Replica) {
 	}
 	choice := *s
 	if led {
-		choice.refused = append(r.carriage.needless(r, s.refused), s.refused...)
+		choice.refused = slices.Concat(r.carriage.needless(r, s.refused), h.busyHeirs.closedTo(r), s.refused)
 	}
 	heirs := choice.heirs(h.Roster, r.shard, c, h.self().Deadline, min(1+int((h.now-s.since)/heirGap), cluster.SavePools))
 	if len(heirs) == 0 {
@@ -77,6 +77,9 @@ func (s *salvage) tick(r *Replica) {
 	for i, to := range heirs {
 		if h.Roster.Check(to.ID); !votersTurn && slices.Contains(c.VoterNodes(), to.ID) { // after a mass loss it may be dead, with no neighbour left to say so
 			continue
+		}
+		if led {
+			h.busyHeirs.noteOffer(r, to.ID)
 		}
 		safe := i
 		for _, m := range c.Members {

@@ -1,0 +1,71 @@
+package detsim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// lostOnThinLinks has a wave take all six holders of many empty shards, beside three new machines. It returns how many have no copy then.
+func lostOnThinLinks(t *testing.T, wave func(w *world, holders []*machine)) (lost int) {
+	const shards, linkRate = 400, 200_000
+	inFleet(t, 1, 6, 1, shards, func(w *world) {
+		w.setup.onDemand, w.setup.memoryBytes, w.setup.checkpointBytes, w.maxEvents = 0, 256<<20, 16<<20, math.MaxInt
+		w.setup.copyTime = 200 * time.Millisecond
+		unwatch := func() { // there are too many replicas
+			for _, m := range w.machines {
+				m.process.sent, m.process.stepped = nil, nil
+			}
+		}
+		w.gather()
+		unwatch()
+		w.create()
+		w.pass(10 * time.Second)
+		holders := w.running()
+		for pool := range 3 {
+			w.addMachine(spotMachine(pool))
+		}
+		unwatch()
+		w.pass(time.Second)
+		w.limitLinks(linkRate)
+		wave(w, holders)
+		w.pass(shortNotice)
+		kept := map[cluster.ShardID]bool{}
+		for _, m := range w.machines[len(holders):] {
+			for shard := range m.image.States {
+				kept[shard] = true
+			}
+		}
+		lost = shards - len(kept)
+	})
+	return lost
+}
+
+func TestOffersDoNotJamTheRescue(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	if lost := lostOnThinLinks(t, func(w *world, holders []*machine) {
+		for _, m := range holders {
+			w.doom(m, shortNotice)
+		}
+	}); lost > 0 {
+		t.Errorf("%d shards have no copy", lost)
+	}
+}
+
+func TestOrdersDoNotJamTheSalvage(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	if lost := lostOnThinLinks(t, func(w *world, holders []*machine) {
+		for _, m := range holders[:4] {
+			w.crash(m)
+		}
+		for _, m := range holders[4:] {
+			w.doom(m, shortNotice)
+		}
+	}); lost > 0 {
+		t.Errorf("%d shards have no copy", lost)
+	}
+}
