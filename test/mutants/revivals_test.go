@@ -33,9 +33,11 @@ func TestRevivalMutants(t *testing.T) {
 		"a gateway takes an older configuration's attestations": {catcher{"core/router", "TestNoPollIsSettledByAnEarlier", "did not go on"},
 			edit{"core/router/poll.go", "Epoch.Version < s.epoch", "Epoch.Version < s.epoch && false"}},
 		"no revival is listed": {simulated("TestAFormerSelfThatOutgrowsItsShardIsDeleted", "a former self lives on"),
-			edit{"core/replica/former.go", "; opened && ", "; opened && false && "}},
+			edit{"core/replica/former.go", "return opened && ", "return opened && false && "}},
 		"a gateway keeps a former self's routes": {simulated("TestAFormerSelfThatOutgrowsItsShardIsDeleted", "still goes by a former self"),
 			edit{"core/router/former.go", "; !d.anyRevival ||", "; true ||"}},
+		"a revival waits for the next change": {simulated("TestAVoterThatHasServedAFormerSelfIsReplaced", "a former self lives on"),
+			edit{"core/replica/former.go", "return revives(r) && ", "return false && "}},
 		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),
 			edit{"core/planner/neighbours.go", "\t\tn.denounceFormerSelves()\n", ""}},
 	} {

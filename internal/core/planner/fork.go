@@ -63,7 +63,7 @@ func (p *Planner) noteHalts(ids []cluster.ShardID) {
 // forked reports whether a shard has a rival of which a copy answers that the recovery never knew. If the recovery
 // did not record that, the rival counts until it is known to have lost its majority, or to be unable to elect a leader.
 func (p *Planner) forked(s *shard) bool {
-	if p.now < s.rivalAbroadUntil {
+	if p.now < max(s.rivalAbroadUntil, s.formerUntil) {
 		return true
 	}
 	if s.rival == nil { // but an earlier planner may have seen it serve
@@ -150,6 +150,9 @@ func (p *Planner) whyKept(s *shard) string {
 }
 
 func (p *Planner) whyForked(s *shard) string {
+	if p.now < s.formerUntil {
+		return "it has two histories, since old disks revived it while other machines had later copies: stop the machines of the one that you give up"
+	}
 	if p.now < s.rivalAbroadUntil {
 		return "it has two histories, since `recover` rebuilt it while it lived on in another cell: stop the machines of the one that you give up"
 	}

@@ -158,7 +158,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 		}
 	}
 	for _, stray := range t.Strays {
-		if h := stray.Stray.History; h != nil && isFormer(p, stray.Stray.Shard, *h) {
+		if !believeStray(p, stray.Stray) {
 			continue
 		}
 		expect(p, stray.Stray.Shard) // it may be the only trace of a child

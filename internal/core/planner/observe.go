@@ -122,7 +122,7 @@ func (s *shard) lasts(now time.Duration) bool {
 }
 
 func (p *Planner) observeStray(from *machine, stray wire.Stray) {
-	if stray.History != nil && isFormer(p, stray.Shard, *stray.History) {
+	if !believeStray(p, stray) {
 		return
 	}
 	if p.shelters.observe(from, stray, &p.fleet); stray.Homeless > 0 {

@@ -45,6 +45,8 @@ type shard struct {
 	rival  *rival
 	// rivalAbroadUntil is when another planner's word lapses that it has a rival in its cell.
 	rivalAbroadUntil time.Duration
+	// formerUntil is when the last word lapses of a stray that shows it to be a former self.
+	formerUntil time.Duration
 	// keepers are the machines that have reported a copy of another history, which has no leader.
 	keepers []keeper
 	// haltSeen is when a node last said that it refuses the shard for its two histories.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // A former self that has changed its members or split cannot be told by its version. Whichever planner hears of both
@@ -75,6 +76,18 @@ func believe(p *Planner, id cluster.ShardID, h cluster.History, serves bool) boo
 		}
 	}
 	return true
+}
+
+// believeStray reports whether a stray counts. One that shows its shard to be a former self halts that. It cannot serve in that one's
+// place, and the operator may have started the snapshots on purpose.
+func believeStray(p *Planner, stray wire.Stray) bool {
+	if stray.History == nil {
+		return true
+	}
+	if s := p.shard(stray.Shard); s != nil && s.config.History().Yields(*stray.History) {
+		s.formerUntil, p.anyRival = p.now+tidingsFor, true
+	}
+	return !isFormer(p, stray.Shard, *stray.History)
 }
 
 // Verdicts returns the revivals that have been disproved since the last call.

@@ -50,9 +50,21 @@ func (h *Host) SetAside(name wire.ReplicaName) {
 
 // listRevival completes a configuration that is about to be proposed. Any disk may be an old one, so it does not matter how the replica came to count.
 func listRevival(r *Replica, next *cluster.Config) {
-	if _, opened := r.host.opened[r.shard]; opened && r.host.Format >= cluster.Format7 {
+	if revives(r) {
 		next.Revive(r.shard, r.host.date)
 	}
+}
+
+func revives(r *Replica) bool {
+	_, opened := r.host.opened[r.shard]
+	return opened && r.host.Format >= cluster.Format7
+}
+
+// owesRevival reports whether a leader may be the first since its voters started, and so lists the revival without waiting for a change.
+// A former self may have a voter that the shard still has too, and nothing else would tell that from a sound one.
+func owesRevival(r *Replica) bool {
+	c := &r.state.Config
+	return revives(r) && !r.election.followed && r.voice.doubt == 0 && !c.Joint() && !c.Parked()
 }
 
 // noteRevival is for a configuration of some term that is being applied. If that was proposed since the start, its leader has listed any revival.

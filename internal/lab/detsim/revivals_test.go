@@ -115,49 +115,75 @@ func TestAFormerSelfServesNoGatewayThatKnowsBetter(t *testing.T) {
 	})
 }
 
-// replaceAll drains every machine into a new one.
-func (s *stage) replaceAll() {
-	old := s.running()
-	for pool := range s.setup.pools {
+// afterReplacing drains the first machines into new ones.
+func afterReplacing(w *world, count int) *stage {
+	s, old := &stage{world: w, key: w.traffic.keys[0], shard: w.traffic.keys[0].shard, near: w.gateways[0], far: w.gateways[1]}, w.running()
+	for pool := range count {
 		s.addMachine(spotMachine(pool))
 	}
 	s.pass(5 * time.Second)
-	s.drainAll(old)
+	s.drainAll(old[:count])
+	return s
 }
 
-// outgrowTheShard has former selves pass their shards' versions and split, while they are cut off with a gateway that learns of that.
-func (s *stage) outgrowTheShard(taken *snapshots) {
+func (s *stage) endTraffic() {
 	s.rest()
 	s.traffic.stopped = true
 	s.awaitAnswers()
 	s.useEveryKey()
-	versions := map[cluster.ShardID]uint64{}
-	for _, shard := range s.shards() {
-		versions[shard] = s.ledger(shard).newest().Version + 5
-	}
+}
+
+// reviveFor starts some machines on their snapshots, cut off with a new gateway. Afterwards it gives the cluster time to reach them.
+func (s *stage) reviveFor(taken *snapshots, meanwhile func()) {
 	mend := s.sever(append(hostsOf(taken.of), &s.operator.host, &s.near.host)...)
 	s.swapDisks(taken)
 	s.unobserved = true
 	s.pass(unheardFor)
 	s.bootGateway(s.near)
-	for range 300 {
-		for _, m := range taken.of {
-			for _, r := range m.node.Replicas() {
-				c := r.Config()
-				order := &wire.Order{Action: wire.Prefer, Shard: r.Shard(), Version: c.Version, Replica: c.Members[1].ID}
-				if c.Version >= versions[r.Shard()] {
-					order.Action = wire.SplitShard
-				}
-				if s.reachedIf(c.Depth > 0, cellRestored); r.Leads() && c.Depth == 0 {
-					s.operator.send(m, order)
-				}
-			}
-		}
-		s.pass(100 * time.Millisecond)
-	}
+	meanwhile()
 	mend()
 	s.pass(40 * time.Second)
 	s.unobserved = false
+}
+
+// divergent returns a replica whose rows are not those of the others of its shard, or nil.
+func (s *stage) divergent() *replica.Replica {
+	digests := map[cluster.ShardID]uint64{}
+	for _, m := range s.running() {
+		for _, r := range m.node.Replicas() {
+			if digest, seen := digests[r.Shard()]; seen && digest != s.digestRows(m, r) {
+				return r
+			}
+			digests[r.Shard()] = s.digestRows(m, r)
+		}
+	}
+	return nil
+}
+
+// outgrowTheShard has former selves pass their shards' versions and split, while they are cut off with a gateway that learns of that.
+func (s *stage) outgrowTheShard(taken *snapshots) {
+	s.endTraffic()
+	versions := map[cluster.ShardID]uint64{}
+	for _, shard := range s.shards() {
+		versions[shard] = s.ledger(shard).newest().Version + 5
+	}
+	s.reviveFor(taken, func() {
+		for range 300 {
+			for _, m := range taken.of {
+				for _, r := range m.node.Replicas() {
+					c := r.Config()
+					order := &wire.Order{Action: wire.Prefer, Shard: r.Shard(), Version: c.Version, Replica: c.Members[1].ID}
+					if c.Version >= versions[r.Shard()] {
+						order.Action = wire.SplitShard
+					}
+					if s.reachedIf(c.Depth > 0, cellRestored); r.Leads() && c.Depth == 0 {
+						s.operator.send(m, order)
+					}
+				}
+			}
+			s.pass(100 * time.Millisecond)
+		}
+	})
 	for _, m := range s.running() {
 		if slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return r.Config().Depth > 0 }) {
 			fail("a former self lives on", "%s", m.name)
@@ -171,9 +197,7 @@ func (s *stage) outgrowTheShard(taken *snapshots) {
 func TestAFormerSelfThatOutgrowsItsShardIsDeleted(t *testing.T) {
 	for name, play := range map[string]func(*world, *snapshots){
 		"in one cell": func(w *world, taken *snapshots) {
-			s := &stage{world: w, key: w.traffic.keys[0], shard: w.traffic.keys[0].shard, near: w.gateways[0], far: w.gateways[1]}
-			s.replaceAll()
-			s.outgrowTheShard(taken)
+			afterReplacing(w, len(taken.of)).outgrowTheShard(taken)
 		},
 		"in two": func(w *world, taken *snapshots) {
 			inFirstCell(func(s *stage) {
@@ -190,5 +214,60 @@ func TestAFormerSelfThatOutgrowsItsShardIsDeleted(t *testing.T) {
 				play(w, snapshot(w.running()))
 			})
 		})
+	}
+}
+
+// Four of six machines were replaced. The former selves change no member, and only take writes.
+func TestAVoterThatHasServedAFormerSelfIsReplaced(t *testing.T) {
+	tellRevival(t, cellRestored, func(w *world) {
+		w.promisesOnly = true
+		w.pass(10 * time.Second)
+		taken := snapshot(w.running())
+		s := afterReplacing(w, 4)
+		s.endTraffic()
+		s.reviveFor(taken, func() {
+			for range 400 {
+				for _, shard := range s.shards() {
+					_, err := s.awaitWrite(shard, 0, []string{"SET", s.tagIn(shard), "former"})
+					s.reachedIf(err == nil, cellRestored)
+				}
+			}
+		})
+		if r := s.divergent(); r != nil {
+			fail("a former self lives on", "%v", r)
+		}
+	})
+}
+
+// Every machine is started a second time from a snapshot, behind a cut, and the copies have each other as seeds.
+func TestOpenBugACopyOfAWholeCellCorruptsItOnContact(t *testing.T) {
+	spoiled := 0
+	for seed := range uint64(4) {
+		inFleet(t, seed, 6, 1, 4, func(w *world) {
+			w.setup.onDemand, w.setup.profile, w.promisesOnly = 0, scripted, true
+			w.foundAndSettle()
+			w.startTraffic()
+			taken := snapshot(w.running())
+			s := afterReplacing(w, 0)
+			s.endTraffic()
+			var twins []*machine
+			for i, m := range taken.of {
+				twins = append(twins, s.addTwin(m, taken.images[i]))
+			}
+			mend := s.sever(hostsOf(twins)...)
+			s.unobserved, s.seeds.fixed, s.seeds.only = true, []string{twins[0].facts.Addr, twins[1].facts.Addr, taken.of[0].facts.Addr}, true
+			for _, m := range twins {
+				s.crash(m)
+				s.boot(m)
+			}
+			s.pass(unheardFor)
+			mend()
+			if s.pass(time.Minute); s.divergent() != nil {
+				spoiled++
+			}
+		})
+	}
+	if spoiled > 0 {
+		t.Skipf("expected to fail: in %d of 4 runs a shard's replicas hold different rows (journal/bugs/copy-of-a-whole-cell.md)", spoiled)
 	}
 }
