@@ -7,12 +7,12 @@
 **Cause.** A node took a spot notice from AWS for a false alarm 5 s after its time, though the metadata service still showed it.
 Other notices were kept only by a reminder every 2 s, so by reading a paused process could drop those for a moment too.
 
-**Fix.** A notice that was seen ahead of its time, or whose time is only the earliest, is passed to the node as lasting (`cloud.Watch`). No timer ends that.
+**Fix.** No timer ends a notice: only the cloud does. The rules for false alarms, and the reminders that kept them at bay, are gone.
 
 **What else was weighed.** A longer wait only moves the loss to a later cloud.
 
-**Cost.** If AWS fails to take a machine and leaves its notice in place, the node holds nothing until it is restarted or replaced. Shards that have no other machines stay parked.
+**Cost.** If AWS fails to take a machine and leaves its notice in place, the node holds nothing until it is replaced. Shards that have no other machines stay parked.
 
-**What it leaves.** A spot notice that is already past when a node first sees it cannot be told from such a leftover, and still ends after two minutes.
+**What else was tried.** At first a notice that was already past when a node first saw it ended after two minutes, as such a leftover. A node that had restarted, or whose service had been down, then took its shards back before it went.
 
-**Test.** `TestASpotNoticeStandsUntilItIsWithdrawn`, and `TestAShardStaysParkedUntilALateCloudTakesItsMachines` with a planted bug.
+**Test.** `TestANoticeThatIsPastWhenItComesStands`, `TestASpotNoticeStandsUntilItIsWithdrawn`, and `TestAShardStaysParkedUntilALateCloudTakesItsMachines` with a planted bug.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """All spot machines get 30 s of notice from a mock of AWS's metadata service. Two on-demand machines stay, and every shard is anchored.
 The cloud takes the machines LATE (10) s after the time that it named, which AWS calls approximate. It never withdraws the notice.
+With NOTICE=-1 LATE=140 the nodes first see it after that time, and go over two minutes later.
 
 Right (docs/operations.md): after "all spot machines, with notice", an anchored shard "serves reads". No confirmed write is missing.
 Control (CONTROL=1): the machines are taken 2 s after that time.
@@ -26,7 +27,7 @@ def story():
     for user in users:
         user.start()
 
-    deadline = int(time.time() + 31)
+    deadline = int(time.time() + float(E("NOTICE", 31)))
     market.notices.update({market.ip[name]: deadline for name in doomed})
     for moment in 1, LATE - 0.5:
         time.sleep(max(0, deadline + moment - time.time()))

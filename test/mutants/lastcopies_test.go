@@ -70,7 +70,7 @@ var lastCopyMutants = []struct {
 	{"a survivor whose disk stalls is written off", []catcher{simulated("TestNoWriteIsSavedWhileTheSurvivorsDiskStalls", "a saved write died")},
 		edit{"core/replica/survivors.go", "!p.Fenced &&", "!p.Fenced && !p.Ailing &&"}},
 	{"a notice that stands ends soon after its time", []catcher{simulated("TestAShardStaysParkedUntilALateCloudTakesItsMachines", "the rescue was undone")},
-		edit{"core/node/health.go", " && !h.lasting", ""}},
+		edit{"core/node/health.go", "\tn.timeNotice()\n", "\tif n.timeNotice(); n.now.Mono > h.doomedAt+5*time.Second {\nh.doomedAt = 0\n}\n"}},
 	{"writes wait for a new copy only once it has caught up", []catcher{simulated("TestNoWriteIsSavedAheadOfTheOnlyNewCopy", "a saved write died")},
 		edit{"core/replica/survivors.go", "case f.move.Fetching():", "case f.move.Restoring() && !f.move.Fetching():\ncase f.move.Fetching():"}},
 	{"only a shard without a leader is salvaged", []catcher{simulated("TestTheLastCopiesLeaveByAnyVoterThatCanSendThem", "a saved write died")},

@@ -98,15 +98,15 @@ type Fetched struct {
 // Notice is the cloud's latest word on this machine. The zero value withdraws
 // what was said before.
 type Notice struct {
-	// Doomed means that the machine will be taken when Left has passed.
+	// Doomed means that the machine will be taken when Left has passed. That stands until it is withdrawn, since clouds take machines late.
 	Doomed bool
 	Left   time.Duration
 	// At is the time that the cloud has named, or zero. Left then rests on the machine's own clock, which may be wrong.
 	At cluster.Millis
-	// Final means that the process has been told to end, so that to outlive the deadline is no false alarm.
+	// Behind means that At seems further off than the cloud ever announces, so that Left is the most that it gives.
+	Behind bool
+	// Final means that the process has been told to end.
 	Final bool
-	// Lasting means that the notice stands until the cloud withdraws it, however late the machine is taken.
-	Lasting bool
 	// Reclaimed means that the cloud has given notice, and not only a signal, which may be for a shutdown.
 	Reclaimed bool
 	// AtRisk is a hint that a notice may follow. The node lets it expire.

@@ -7,9 +7,7 @@ import (
 )
 
 const (
-	// outlivedAfter is how long past its deadline a machine takes a notice for a false alarm, if that is neither final nor lasting.
-	outlivedAfter = 5 * time.Second
-	// LongestNotice is what AWS gives, the most of any cloud whose notices can be outlived.
+	// LongestNotice is what AWS gives a spot machine, the most of any cloud.
 	LongestNotice = 2 * time.Minute
 	// provenAfter is how long a restarted node leaves planning to others. It is several times a planner's wait for an absent machine.
 	provenAfter = 20 * time.Second
@@ -27,12 +25,9 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
-	// came is when the notice did, in running time, and left is Notice.Left.
-	came cluster.Millis
-	left time.Duration
 	// dated is Notice.At, and the rest are the fields of Notice with those names.
-	dated                     cluster.Millis
-	final, lasting, reclaimed bool
+	dated                    cluster.Millis
+	final, behind, reclaimed bool
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// probing is when an empty write to the log began, until it is durable.
@@ -46,8 +41,7 @@ func (n *Node) Notify(notice Notice) {
 	n.health.doomedAt, n.health.dated, n.health.atRiskUntil, n.health.accurate = 0, 0, 0, 0
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
-		n.health.came, n.health.left = n.clock.Time(), max(notice.Left, 0)
-		n.health.final, n.health.lasting, n.health.reclaimed = notice.Final, notice.Lasting, notice.Reclaimed
+		n.health.final, n.health.behind, n.health.reclaimed = notice.Final, notice.Behind, notice.Reclaimed
 	}
 	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
@@ -89,28 +83,14 @@ func (n *Node) probeDisk() {
 	}
 }
 
-// timeNotice ends a notice that has been outlived, by the machine's own count and by the running time.
-// A time that the cloud has named without its own is due by the machine's clock or the cell's date, whichever is ahead. It is outlived only
-// by both, and stands again if either goes back before it. For as long as any notice lasts, it must have come as if no clock had ever jumped, too.
+// timeNotice has a time that the cloud has named without its own fall due by the machine's clock or the cell's date, whichever is ahead.
 func (n *Node) timeNotice() {
 	h, date := &n.health, n.clock.Date()
-	surely := min(n.now.Wall, date)
-	old := h.dated != 0 && n.clock.Time() > h.came.Add(LongestNotice+outlivedAfter)
-	if !old {
-		surely = min(surely, n.time)
+	if h.behind { // so clocks that have gone back are wrong, and no correction
+		date = max(date, n.time)
 	}
-	past := surely.Sub(h.dated)
 	if h.dated != 0 {
-		if h.left > LongestNotice+time.Second { // so clocks that have gone back are wrong, and no correction
-			date = max(date, n.time)
-		}
-		if due := n.now.Mono + max(h.dated.Sub(date), 0); due < h.doomedAt || (h.doomedAt == 0 && past < 0) {
-			h.doomedAt = due
-		}
-	}
-	counted := n.now.Mono > h.doomedAt+outlivedAfter && (old || n.clock.Time() > h.came.Add(h.left+outlivedAfter))
-	if !h.final && !h.lasting && counted && (h.dated == 0 || past > outlivedAfter) {
-		h.doomedAt = 0
+		h.doomedAt = min(h.doomedAt, n.now.Mono+max(h.dated.Sub(date), 0))
 	}
 }
 
@@ -125,8 +105,10 @@ func (n *Node) tickHealth() {
 	left := h.doomedAt - n.now.Mono
 	// A notice that was near stays so as the machine empties. One that is much later is another.
 	near := self.Doomed() && n.time.Add(left).Sub(self.Deadline) <= LongestNotice
-	// A date that the cloud names without its own time may only seem far off, by clocks that are behind.
-	distant := h.doomedAt != 0 && !h.final && h.dated == 0 && !near && left > leadFor(n.space.used, &self.Machine)
+	// A date that the cloud names without its own time may only seem far off, by clocks that have gone back, or that no time daemon keeps right.
+	lead := leadFor(n.space.used, &self.Machine)
+	timed := h.dated == 0 || (n.env.Kernel.Synchronized && !h.behind && h.dated.Sub(n.time) > lead)
+	distant := h.doomedAt != 0 && !h.final && timed && !near && left > lead
 	if h.doomedAt != 0 && !distant {
 		deadline = n.time.Add(left)
 		n.roster.ReadClock(self, n.time)

@@ -49,3 +49,23 @@ func TestADistantNoticeIsAHintAgainOnceANearOneIsWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+func TestADistantDateIsAHintWhereATimeDaemonRuns(t *testing.T) {
+	const week = 168 * time.Hour
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
+	n := w.start(table[0], table, atlasOf(cluster.Format6, table))
+	n.env.Kernel.Synchronized = true
+	n.Notify(Notice{Doomed: true, Left: week, At: w.now.Wall.Add(week)})
+	if w.pass(2 * time.Second); n.roster.Self().Doomed() || !n.Self().AtRisk {
+		t.Errorf("it says %+v", n.Self())
+	}
+}
+
+func TestANoticeThatIsPastWhenItComesStands(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
+	n := w.start(table[0], table, atlasOf(cluster.Format6, table))
+	n.Notify(Notice{Doomed: true})
+	if w.pass(3 * time.Minute); !n.roster.Self().Doomed() {
+		t.Error("the machine takes copies again")
+	}
+}

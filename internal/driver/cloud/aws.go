@@ -85,22 +85,22 @@ func (a amazon) Poll(ctx context.Context, word Word) (Word, error) {
 	if spot {
 		var parsed struct{ Time time.Time }
 		_ = json.Unmarshal([]byte(action), &parsed) // a garbled notice is still a notice
-		removedFirst := word.Untimed && word.Lasting && word.Deadline.Before(parsed.Time.Add(-a.dater.ahead))
+		removedFirst := word.Untimed && word.Removed && word.Deadline.Before(parsed.Time.Add(-a.dater.ahead))
 		if !word.Doomed || (!word.Deadline.Equal(parsed.Time) && !removedFirst) {
-			a.dater.doom(&word, parsed.Time)
+			a.dater.doom(&word, parsed.Time, longestNotice)
 			return word, nil // asking for the rest could delay the notice
 		}
 	}
 	// An Auto Scaling group that removes a machine names no time. Its lifecycle hook is to allow this long.
 	state, _, stateErr := a.get(ctx, "autoscaling/target-lifecycle-state")
 	if stateErr == nil {
-		word.Lasting = slices.Contains(removedStates, strings.TrimSpace(state))
+		word.Removed = slices.Contains(removedStates, strings.TrimSpace(state))
 	}
 	err := cmp.Or(spotErr, stateErr)
 	switch {
 	case spot || unanswered(stateErr) || (word.Doomed && spotErr != nil):
 		return word, err
-	case !word.Lasting:
+	case !word.Removed:
 		word = Word{Hint: word.Hint}
 	case !word.Doomed:
 		word.Doomed, word.Untimed, word.Deadline = true, true, time.Now().Add(longestNotice)

@@ -14,6 +14,9 @@ import (
 // azureFirstCall allows for the first request for events, which turns that service on.
 const azureFirstCall = 150 * time.Second
 
+// azureLongest is the most notice that Azure promises, or lets a user set. A Redeploy may be announced days ahead.
+var azureLongest = map[string]time.Duration{"Preempt": 30 * time.Second, "Terminate": 15 * time.Minute}
+
 type azure struct {
 	service
 	name string // this machine's, once known
@@ -76,8 +79,7 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 			word.Hint = cmp.Or(word.Hint, maintenanceHint(e.EventType, notBefore))
 		case "Preempt", "Terminate", "Redeploy": // a redeployed machine loses its local disk
 			if !word.Doomed || notBefore.Before(word.Deadline) {
-				word.Lasting = true
-				a.dater.doom(&word, notBefore)
+				a.dater.doom(&word, notBefore, azureLongest[e.EventType])
 			}
 		}
 	}

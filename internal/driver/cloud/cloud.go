@@ -4,7 +4,6 @@ package cloud
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -19,8 +18,6 @@ const (
 	hintAhead = 2 * time.Minute
 	// longestNotice is how long a machine may live after a notice without a usable time.
 	longestNotice = node.LongestNotice
-	// A node takes a deadline that passed 5 s ago for a false alarm, so it is reminded sooner.
-	remindAfter = 2 * time.Second
 )
 
 // Word is what a cloud says of this machine at one moment.
@@ -35,10 +32,27 @@ type Word struct {
 	Dated bool
 	// Untimed means that the cloud has named no time, so that Deadline is counted from when the notice was seen.
 	Untimed bool
-	// Lasting means that Deadline is only the earliest time, so that the notice is never a stale one.
-	Lasting bool
+	// Longest is the most time that the cloud gives with such a notice, or zero. It bounds a Dated one.
+	Longest time.Duration
+	// Removed means that an Auto Scaling group has given the machine up.
+	Removed bool
 	// Hint is not empty while the cloud sees a raised risk, and differs for each warning.
 	Hint string
+}
+
+// notice returns what a word that has just come says of the machine's end.
+func (w *Word) notice() node.Notice {
+	if !w.Doomed {
+		return node.Notice{}
+	}
+	notice := node.Notice{Doomed: true, Left: max(time.Until(w.Deadline.Add(-w.Ahead)), 0)}
+	if w.Dated && !w.Deadline.IsZero() {
+		notice.At = cluster.Millis(w.Deadline.UnixMilli())
+		if notice.Behind = w.Longest != 0 && notice.Left > w.Longest+time.Second; notice.Behind {
+			notice.Left = w.Longest - pollInterval
+		}
+	}
+	return notice
 }
 
 // maintenanceHint returns the hint for an event that may begin at some time, or "" if that is
@@ -69,58 +83,13 @@ type Place struct{ Type, Family, Zone string }
 // Pool names the machines of this type in this zone.
 func (p Place) Pool() string { return p.Type + "/" + p.Zone }
 
-// Watch polls until the context ends, and calls notify whenever the word changes. A notice that is due
-// means "at any moment", and is repeated until the cloud withdraws it, however long a poll takes and whether or not it succeeds.
-// But AWS leaves a notice in place if it fails to take the machine. So one that was never seen ahead of its time ends by itself.
+// Watch polls until the context ends, and calls notify whenever the word changes.
 func Watch(ctx context.Context, provider Provider, log *slog.Logger, notify func(node.Notice)) {
-	words := make(chan Word)
-	var polling sync.WaitGroup
-	polling.Go(func() { poll(ctx, provider, log, words) })
-	defer polling.Wait()
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	var last Word
-	var told, remindUntil, dueAt time.Time
-	foreseen := false
-	for {
-		select {
-		case word := <-words:
-			if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
-				notice := node.Notice{Doomed: word.Doomed, AtRisk: word.Hint != ""}
-				told, remindUntil = time.Now(), time.Time{}
-				if word.Dated && !word.Deadline.IsZero() {
-					notice.At = cluster.Millis(word.Deadline.UnixMilli())
-				}
-				if word.Doomed {
-					if notice.Left = max(time.Until(word.Deadline.Add(-word.Ahead)), 0); notice.Left == 0 {
-						remindUntil = told.Add(longestNotice)
-					}
-					dueAt = told.Add(notice.Left)
-				}
-				foreseen = word.Doomed && (foreseen || notice.Left > 0)
-				notice.Lasting = foreseen || word.Lasting
-				notify(notice)
-			}
-			last = word
-		case <-ticker.C:
-			now := time.Now()
-			lasting := foreseen || last.Lasting
-			due := lasting && now.After(dueAt)
-			if (now.Before(remindUntil) || due) && now.Sub(told) >= remindAfter {
-				told = now
-				notify(node.Notice{Doomed: true, Lasting: lasting})
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// poll sends the outcome of each poll until the context ends.
-func poll(ctx context.Context, provider Provider, log *slog.Logger, words chan<- Word) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	var last Word
+	var notice node.Notice
+	var came time.Time
 	failing := false
 	for {
 		word, err := provider.Poll(ctx, last)
@@ -132,12 +101,15 @@ func poll(ctx context.Context, provider Provider, log *slog.Logger, words chan<-
 		} else if err == nil && failing {
 			log.Info("the metadata service answers again")
 		}
-		last, failing = word, err != nil
-		select {
-		case words <- word:
-		case <-ctx.Done():
-			return
+		if word.Doomed != last.Doomed || word.Hint != last.Hint || !word.Deadline.Equal(last.Deadline) {
+			if word.Doomed != last.Doomed || !word.Deadline.Equal(last.Deadline) {
+				notice, came = word.notice(), time.Now()
+			}
+			now := notice
+			now.AtRisk, now.Left = word.Hint != "", max(notice.Left-time.Since(came), 0)
+			notify(now)
 		}
+		last, failing = word, err != nil
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

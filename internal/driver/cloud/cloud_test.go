@@ -133,7 +133,7 @@ func TestAnErrorOnOneAWSItemHidesNoOther(t *testing.T) {
 		action, state         = root + "spot/instance-action", root + "autoscaling/target-lifecycle-state"
 		maintenance, moveAway = root + "events/maintenance/scheduled", root + "events/recommendations/rebalance"
 	)
-	hinted, removed := Word{Hint: "rebalance x"}, Word{Doomed: true, Lasting: true}
+	hinted, removed := Word{Hint: "rebalance x"}, Word{Doomed: true, Removed: true}
 	for i, c := range []struct {
 		broken     string
 		items      map[string]string
@@ -152,7 +152,7 @@ func TestAnErrorOnOneAWSItemHidesNoOther(t *testing.T) {
 	} {
 		p := AWS(serve(t, &mock{header: "X-Aws-Ec2-Metadata-Token", value: "token", items: c.items, broken: c.broken}))
 		got, err := p.Poll(t.Context(), c.last)
-		if err == nil || got.Doomed != c.want.Doomed || got.Lasting != c.want.Lasting || got.Hint != c.want.Hint {
+		if err == nil || got.Doomed != c.want.Doomed || got.Removed != c.want.Removed || got.Hint != c.want.Hint {
 			t.Errorf("case %d: got %+v and %v, want %+v", i, got, err, c.want)
 		}
 	}
@@ -257,28 +257,32 @@ func TestWatchTellsOnlyOfChanges(t *testing.T) {
 		var got []node.Notice
 		Watch(ctx, &script{words: []*Word{{}, {Hint: "a"}, {Hint: "a"}, doomed, nil, doomed, {}, past, {Doomed: true}, {}}},
 			slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
-		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval, At: at, Lasting: true}, {}, {Doomed: true}, {Doomed: true}, {}}
+		want := []node.Notice{{AtRisk: true}, {Doomed: true, Left: time.Minute - 3*pollInterval, At: at}, {}, {Doomed: true}, {Doomed: true}, {}}
 		if !slices.Equal(got, want) {
 			t.Fatalf("got %+v", got)
 		}
 	})
 }
 
-func TestNoticeWithoutATimeOutlastsTheFalseAlarmDelay(t *testing.T) {
+// Its time is garbled, or had passed when the node first saw it.
+func TestANoticeThatIsAlreadyDueStands(t *testing.T) {
+	for _, deadline := range []time.Time{{}, bubbleStart.Add(-time.Minute)} {
+		if got := watchForAnHour(t, &script{words: []*Word{{Doomed: true, Deadline: deadline}}}); !slices.Equal(got, []node.Notice{{Doomed: true}}) {
+			t.Errorf("%d notices, the first %+v", len(got), got[0])
+		}
+	}
+}
+
+// bubbleStart is the time at which synctest begins.
+var bubbleStart = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func watchForAnHour(t *testing.T, provider Provider) (got []node.Notice) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		start, last := time.Now(), time.Now()
-		Watch(ctx, &script{words: []*Word{{Doomed: true}}}, slog.New(slog.DiscardHandler), func(n node.Notice) {
-			if !n.Doomed || time.Since(last) >= 5*time.Second {
-				t.Errorf("%+v after %v", n, time.Since(last))
-			}
-			last = time.Now()
-		})
-		if held := last.Sub(start); held > longestNotice || held < longestNotice-5*time.Second {
-			t.Errorf("reminded for %v", held)
-		}
+		Watch(ctx, provider, slog.New(slog.DiscardHandler), func(n node.Notice) { got = append(got, n) })
 	})
+	return got
 }
 
 func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
@@ -304,7 +308,7 @@ func TestOutlivingAnEarliestTimeIsNoFalseAlarm(t *testing.T) {
 		"azure, started": azure(""),
 	} {
 		word, err := p.Poll(t.Context(), Word{Doomed: true, Deadline: time.Date(2022, 4, 11, 22, 26, 58, 0, time.UTC)})
-		if err != nil || !word.Doomed || !word.Lasting || word.Deadline.After(time.Now()) {
+		if err != nil || !word.Doomed || word.Deadline.After(time.Now()) {
 			t.Errorf("%s: %+v and %v", name, word, err)
 		}
 	}
@@ -327,42 +331,21 @@ func (o outage) Poll(_ context.Context, last Word) (Word, error) {
 
 func TestALastingNoticeOutlastsAnOutageOfTheService(t *testing.T) {
 	for _, takes := range []time.Duration{0, 4 * pollTimeout} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-			defer cancel()
-			end, due := time.Now().Add(time.Hour), time.Now().Add(20*time.Second)
-			Watch(ctx, outage{word: Word{Doomed: true, Deadline: due, Lasting: true}, takes: takes}, slog.New(slog.DiscardHandler), func(n node.Notice) {
-				if !n.Doomed || time.Since(due) >= 5*time.Second || time.Now().Add(n.Left).Before(due) {
-					t.Errorf("%+v, %v after the last deadline", n, time.Since(due))
-				}
-				due = time.Now().Add(n.Left)
-			})
-			if end.Sub(due) >= 5*time.Second {
-				t.Errorf("with polls of %v, the notice was forgotten %v before the end", takes, end.Sub(due))
-			}
-		})
+		got := watchForAnHour(t, outage{word: Word{Doomed: true, Deadline: bubbleStart.Add(20 * time.Second)}, takes: takes})
+		if !slices.Equal(got, []node.Notice{{Doomed: true, Left: 20 * time.Second}}) {
+			t.Errorf("with polls of %v: %+v", takes, got)
+		}
 	}
 }
 
-// The hint changes after the deadline, which must not make the notice look stale.
+// The hint changes after the deadline.
 func TestASpotNoticeStandsUntilItIsWithdrawn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		due := time.Now().Add(20 * time.Second)
-		words := slices.Concat(slices.Repeat([]*Word{{Doomed: true, Deadline: due}}, 100),
-			slices.Repeat([]*Word{{Doomed: true, Deadline: due, Hint: "a"}}, 1000), []*Word{{}})
-		var last node.Notice
-		Watch(ctx, &script{words: words}, slog.New(slog.DiscardHandler), func(n node.Notice) {
-			if n.Lasting != n.Doomed || time.Since(due) >= 5*time.Second {
-				t.Errorf("%+v, %v after the last deadline", n, time.Since(due))
-			}
-			last, due = n, time.Now().Add(n.Left)
-		})
-		if last.Doomed {
-			t.Error("the withdrawal was not passed on")
-		}
-	})
+	due := bubbleStart.Add(20 * time.Second)
+	got := watchForAnHour(t, &script{words: slices.Concat(slices.Repeat([]*Word{{Doomed: true, Deadline: due}}, 100),
+		slices.Repeat([]*Word{{Doomed: true, Deadline: due, Hint: "a"}}, 1000), []*Word{{}})})
+	if !slices.Equal(got, []node.Notice{{Doomed: true, Left: 20 * time.Second}, {Doomed: true, AtRisk: true}, {}}) {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestASlowAWSServiceHidesNoNotice(t *testing.T) {

@@ -31,7 +31,7 @@ func (d *dater) Do(request *http.Request) (*http.Response, error) {
 }
 
 // doom records a deadline that the last reply has named.
-func (d *dater) doom(word *Word, deadline time.Time) {
+func (d *dater) doom(word *Word, deadline time.Time, longest time.Duration) {
 	word.Doomed, word.Deadline, word.Dated, word.Ahead = true, deadline, !d.dated, d.ahead
-	word.Untimed = false
+	word.Untimed, word.Longest = false, longest
 }

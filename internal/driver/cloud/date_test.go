@@ -17,27 +17,43 @@ func TestANoticeCountsFromTheCloudsOwnClock(t *testing.T) {
 		for _, ahead := range []time.Duration{0, time.Hour, -time.Minute} {
 			t.Run(fmt.Sprint(name, ahead), func(t *testing.T) {
 				deadline := time.Now().Add(ahead + 30*time.Second).UTC().Truncate(time.Second)
-				m := &mock{header: "Metadata", value: "true", items: map[string]string{
-					"/latest/meta-data/spot/instance-action": fmt.Sprintf(`{"time": %q}`, deadline.Format(time.RFC3339)),
-					"/metadata/instance/compute":             `{"name": "me"}`,
-					"/metadata/scheduledevents":              fmt.Sprintf(`{"Events": [{"EventType": "Preempt", "NotBefore": %q, "Resources": ["me"]}]}`, deadline.Format(http.TimeFormat)),
-				}}
-				if name == "aws" {
-					m.header = "X-Aws-Ec2-Metadata-Token"
-				}
-				service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
-					m.ServeHTTP(w, r)
-				}))
-				defer service.Close()
-				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-				defer cancel()
-				var got node.Notice
-				Watch(ctx, provider(service.URL), slog.New(slog.DiscardHandler), func(n node.Notice) { got = n; cancel() })
+				got := noticeFrom(t, provider, deadline, func() []string { return []string{time.Now().Add(ahead).UTC().Format(http.TimeFormat)} })
 				if early := time.Until(deadline) - ahead - got.Left; !got.Doomed || got.At != 0 || early < -250*time.Millisecond || early > time.Second {
 					t.Errorf("%+v is early by %v", got, early)
 				}
 			})
 		}
 	}
+}
+
+// The machine's clock is an hour behind.
+func TestANoticeWithNoDateHeaderIsNoLongerThanTheCloudGives(t *testing.T) {
+	for longest, provider := range map[time.Duration]func(string) Provider{2 * time.Minute: AWS, 30 * time.Second: Azure} {
+		got := noticeFrom(t, provider, time.Now().Add(time.Hour+longest).UTC(), func() []string { return nil })
+		if !got.Behind || got.At == 0 || got.Left > longest || got.Left < longest-10*time.Second {
+			t.Errorf("got %+v, of at most %v", got, longest)
+		}
+	}
+}
+
+// noticeFrom returns the first of a service that names a deadline, and sends some Date header.
+func noticeFrom(t *testing.T, provider func(string) Provider, deadline time.Time, date func() []string) node.Notice {
+	m := &mock{header: "Metadata", value: "true", items: map[string]string{
+		"/latest/meta-data/spot/instance-action": fmt.Sprintf(`{"time": %q}`, deadline.Format(time.RFC3339)),
+		"/metadata/instance/compute":             `{"name": "me"}`,
+		"/metadata/scheduledevents":              fmt.Sprintf(`{"Events": [{"EventType": "Preempt", "NotBefore": %q, "Resources": ["me"]}]}`, deadline.Format(http.TimeFormat)),
+	}}
+	if _, aws := provider("http://127.0.0.1").(amazon); aws {
+		m.header = "X-Aws-Ec2-Metadata-Token"
+	}
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Date"] = date()
+		m.ServeHTTP(w, r)
+	}))
+	defer service.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var got node.Notice
+	Watch(ctx, provider(service.URL), slog.New(slog.DiscardHandler), func(n node.Notice) { got = n; cancel() })
+	return got
 }

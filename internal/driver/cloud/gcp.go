@@ -72,9 +72,9 @@ func (g google) Poll(ctx context.Context, last Word) (Word, error) {
 	case preempted != "TRUE":
 		return last, fmt.Errorf("preempted is %.40q", preempted)
 	case last.Doomed:
-		return Word{Doomed: true, Deadline: last.Deadline, Untimed: true, Lasting: true}, nil
+		return Word{Doomed: true, Deadline: last.Deadline, Untimed: true}, nil
 	}
-	return Word{Doomed: true, Deadline: time.Now().Add(g.notice - pollInterval), Untimed: true, Lasting: true}, nil
+	return Word{Doomed: true, Deadline: time.Now().Add(g.notice - pollInterval), Untimed: true}, nil
 }
 
 // pollMaintenance takes work on the machine's host for a hint. Google names no time, and the

@@ -16,9 +16,9 @@ type notices struct {
 	// These are deadlines, or zero. At most one of terminate and restart is set.
 	cloud, terminate, restart time.Time
 	atRisk                    bool
-	// dated is the cloud's node.Notice.At, and lasting its Lasting.
-	dated   cluster.Millis
-	lasting bool
+	// dated is the cloud's node.Notice.At, and behind its Behind.
+	dated  cluster.Millis
+	behind bool
 	// changed is called after each change.
 	changed func()
 }
@@ -37,7 +37,7 @@ func (n *notices) current() (notice node.Notice, stopAt time.Time) {
 	defer n.mu.Unlock()
 	notice.AtRisk = n.atRisk || !n.restart.IsZero() // which sheds leadership and nothing else
 	notice.At, notice.Final, notice.Reclaimed = n.dated, !n.terminate.IsZero(), !n.cloud.IsZero()
-	notice.Lasting = n.lasting
+	notice.Behind = n.behind
 	for _, deadline := range []time.Time{n.cloud, n.terminate} {
 		if left := max(time.Until(deadline), 0); !deadline.IsZero() && (!notice.Doomed || left < notice.Left) {
 			notice.Doomed, notice.Left = true, left
@@ -56,7 +56,7 @@ func (n *notices) restarting() bool {
 func (s *Server) Notify(notice node.Notice) {
 	n := &s.notices
 	n.update(func() {
-		n.lasting = notice.Lasting
+		n.behind = notice.Behind
 		if n.cloud, n.dated, n.atRisk = (time.Time{}), notice.At, notice.AtRisk; notice.Doomed {
 			n.cloud = time.Now().Add(notice.Left)
 		}

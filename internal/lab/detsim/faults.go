@@ -353,7 +353,7 @@ func (w *world) warn(m *machine) {
 	if m.deadline == 0 {
 		w.note("fault: at risk", "%s", m.name)
 		m.process.post(func() {
-			m.node.Notify(node.Notice{AtRisk: m.deadline == 0, Doomed: m.deadline != 0, Lasting: m.deadline != 0, Reclaimed: m.deadline != 0, Left: max(m.deadline-w.now, 0)})
+			m.node.Notify(node.Notice{AtRisk: m.deadline == 0, Doomed: m.deadline != 0, Reclaimed: m.deadline != 0, Left: max(m.deadline-w.now, 0)})
 		})
 		w.undoAfter(w.outage(), func() { w.notify(m) })
 	}

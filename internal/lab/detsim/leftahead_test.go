@@ -21,9 +21,7 @@ func TestClocksThatJumpedBeforeANoticeDoNotOutliveIt(t *testing.T) {
 		if w.pass(notice - time.Second); !w.ledger(0).newest().Parked() {
 			t.Error("a second before the deadline the shard is not parked")
 		}
-		if w.pass(20 * time.Second); w.ledger(0).newest().Parked() {
-			t.Error("the false alarm has not ended")
-		}
+		standsUntilWithdrawn(t, w)
 	})
 }
 
@@ -40,9 +38,7 @@ func TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime(t *testing.T) {
 			t.Error("a second before the deadline the shard is not parked")
 		}
 		w.setAllClocks(0)
-		if w.pass(2 * time.Minute); w.ledger(0).newest().Parked() {
-			t.Error("the false alarm has not ended")
-		}
+		standsUntilWithdrawn(t, w)
 	})
 }
 

@@ -173,7 +173,7 @@ func (w *world) notify(m *machine) {
 	m.process.post(func() {
 		notice := node.Notice{AtRisk: m.hinted}
 		if m.deadline != 0 {
-			notice = node.Notice{Doomed: true, Left: max(m.deadline-w.now, 0), Final: m.signalled, Lasting: !m.signalled, Reclaimed: !m.signalled}
+			notice = node.Notice{Doomed: true, Left: max(m.deadline-w.now, 0), Final: m.signalled, Reclaimed: !m.signalled}
 		}
 		m.node.Notify(notice)
 	})

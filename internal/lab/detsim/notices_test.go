@@ -102,9 +102,7 @@ func TestADatedNoticeIsHeededOnAWrongClock(t *testing.T) {
 				if w.pass(3 * time.Second); !w.ledger(0).newest().Parked() {
 					t.Error("a second before the deadline the shard has not parked")
 				}
-				if w.pass(15 * time.Second); off > -time.Minute && w.ledger(0).newest().Parked() {
-					t.Error("the false alarm has not ended")
-				}
+				standsUntilWithdrawn(t, w)
 			})
 		})
 	}
@@ -183,7 +181,7 @@ func TestANoticeThatStillStandsIsNotTakenForAFalseAlarm(t *testing.T) {
 	}
 }
 
-func TestAFalseAlarmThatCameOnSlowClocksEndsAfterTheLongestNotice(t *testing.T) {
+func TestAFalseAlarmThatCameOnSlowClocksEndsWhenItIsWithdrawn(t *testing.T) {
 	inFleet(t, 1, 5, 1, 1, func(w *world) {
 		w.setup.onDemand, w.setup.pools = 0, 5
 		w.foundAndSettle()
@@ -199,17 +197,29 @@ func TestAFalseAlarmThatCameOnSlowClocksEndsAfterTheLongestNotice(t *testing.T) 
 		if w.pass(30 * time.Second); !w.ledger(0).newest().Parked() {
 			t.Error("the shard has not parked")
 		}
-		if w.pass(node.LongestNotice - 15*time.Second); w.ledger(0).newest().Parked() {
-			t.Error("the false alarm has not ended")
-		}
+		standsUntilWithdrawn(t, w)
 	})
+}
+
+// standsUntilWithdrawn is for a shard that notices have parked.
+func standsUntilWithdrawn(t *testing.T, w *world) {
+	if w.await(node.LongestNotice+15*time.Second, func() bool { return !w.ledger(0).newest().Parked() }) {
+		t.Error("a notice has ended by itself")
+	}
+	for _, m := range w.running() {
+		m.process.post(func() { m.node.Notify(node.Notice{}) })
+	}
+	if w.pass(10 * time.Second); w.ledger(0).newest().Parked() {
+		t.Error("the false alarm has not ended")
+	}
 }
 
 // notifyDated turns the cloud's time into a span by each machine's own clock, as the driver does.
 func notifyDated(machines []*machine, at cluster.Millis, final bool) {
 	for _, m := range machines {
 		m.process.post(func() {
-			m.node.Notify(node.Notice{Doomed: true, Left: at.Sub(m.process.clocks().Wall), At: at, Final: final})
+			left := at.Sub(m.process.clocks().Wall)
+			m.node.Notify(node.Notice{Doomed: true, Left: left, Behind: left > node.LongestNotice+time.Second, At: at, Final: final})
 		})
 	}
 }
