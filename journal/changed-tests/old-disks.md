@@ -10,3 +10,5 @@
 | The plant "a lone voter that elects itself after a restart" | It moved with its rule | |
 | `TestTheWitnessesOfAShutdownOutlastAnyOtherZone` | Cells of 9 and 30 have 8 and 16 witnesses, and not 6 | [A stop has more](../bugs/orderly-stop-then-zone.md). The check of each zone is the same |
 | `TestAStopLeavesNoMarkInMemory`, a like check in `doubt_test.go`, and the simulation's `checkRestart` | They ask whether the memory lets a start resume, and not whether it is empty | A stop now leaves its batch there |
+
+The plant "a gateway goes back to an older route" is now caught by `TestARouteThatLeadsNowhereIsNotGivenUpForAnOlderOne`. In the simulation the gateway refuses that route by its revival as well, which hid the plant.

@@ -225,7 +225,14 @@ func TestAVoterThatHasServedAFormerSelfIsReplaced(t *testing.T) {
 		taken := snapshot(w.running())
 		s := afterReplacing(w, 4)
 		s.endTraffic()
+		var former []*replica.Replica
 		s.reviveFor(taken, func() {
+			for _, m := range taken.of {
+				former = append(former, m.node.Replicas()...)
+			}
+			if slices.ContainsFunc(former, func(r *replica.Replica) bool { return r.Config().Revivals == nil }) {
+				fail("nothing marks a former self", "")
+			}
 			for range 400 {
 				for _, shard := range s.shards() {
 					_, err := s.awaitWrite(shard, 0, []string{"SET", s.tagIn(shard), "former"})
@@ -233,8 +240,10 @@ func TestAVoterThatHasServedAFormerSelfIsReplaced(t *testing.T) {
 				}
 			}
 		})
-		if r := s.divergent(); r != nil {
-			fail("a former self lives on", "%v", r)
+		for _, m := range taken.of {
+			if s.divergent() != nil || slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return slices.Contains(former, r) }) {
+				fail("a former self lives on", "%s", m.name)
+			}
 		}
 	})
 }
