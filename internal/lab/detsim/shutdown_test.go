@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,12 +12,15 @@ import (
 
 // afterALoop gives every machine SIGTERM in turn, and starts all again without a reboot, but for the last one's zone.
 // It shows each shard that stays down.
-func afterALoop(t *testing.T, machines int, gap time.Duration, down func(config *cluster.Config)) {
+func afterALoop(t *testing.T, machines int, gap time.Duration, byZone bool, down func(config *cluster.Config)) {
 	t.Helper()
 	inFleet(t, 1, machines, 1, 16, func(w *world) {
 		w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, machines, 50*time.Millisecond
 		w.foundAndSettle()
 		all := w.running()
+		if byZone {
+			slices.SortStableFunc(all, func(a, b *machine) int { return cmp.Compare(a.facts.Zone, b.facts.Zone) })
+		}
 		for _, m := range all {
 			m.signalled = true
 			w.doom(m, 30*time.Second)
@@ -40,7 +44,7 @@ func afterALoop(t *testing.T, machines int, gap time.Duration, down func(config 
 func TestAShutdownInALoopParksNoShard(t *testing.T) {
 	inBothModes(t, func(t *testing.T) {
 		for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
-			afterALoop(t, 6, gap, func(config *cluster.Config) {
+			afterALoop(t, 6, gap, false, func(config *cluster.Config) {
 				t.Errorf("%v apart: a shard stays down with %s", gap, configText(config))
 			})
 		}
@@ -52,7 +56,9 @@ func TestOpenBugAShutdownInALoopDoesNotOutlastAZone(t *testing.T) {
 	inBothModes(t, func(t *testing.T) {
 		down := map[string]int{}
 		for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
-			afterALoop(t, 12, gap, func(*cluster.Config) { down[fmt.Sprint(gap, " apart")]++ })
+			for _, byZone := range []bool{false, true} {
+				afterALoop(t, 12, gap, byZone, func(*cluster.Config) { down[fmt.Sprint(gap, " apart")]++ })
+			}
 		}
 		if len(down) > 0 {
 			t.Skipf("expected to fail: of 16 shards, so many stay down: %v (journal/bugs/shutdown-in-a-loop.md)", down)
