@@ -10,4 +10,4 @@
 | `TestOpenBugAWaveOfSignalsIsTakenForAShutdown` | `TestAWaveOfSignalsLosesNoWrite` | It expected a failure. The new one requires every acknowledged write to survive |
 | `TestNextConfig`: two rows with stranded voters | The story `salvage_after_a_wave_of_signals` | The leader now holds parking back, and not `membership` |
 | `TestNextConfig` (three rows), `TestALeaderPromotesItsStandbyOnlyAsALastCall` (one) and the story `standby_promoted_before_parking` | Doomed voters are also demoted where three remain | They expected those voters to keep counting, which was the bug. Each still names the exact configuration |
-| `TestOpenBugAShutdownInALoopDoesNotOutlastAZone`, with 6 and 12 machines | The runs with 6 are now the plain test `TestAShutdownInALoopParksNoShard` | They pass, and are required to |
+| `TestOpenBugAShutdownInALoopDoesNotOutlastAZone` (now `TestAShutdownInALoopOutlastsAZone`), with 6 and 12 machines | The runs with 6 are now the plain test `TestAShutdownInALoopParksNoShard` | They pass, and are required to |

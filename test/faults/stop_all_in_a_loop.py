@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A loop sends SIGTERM to NODES (6) nodes, GAP (0.3) seconds apart, while LOAD (4) clients write. Nothing reboots.
-They are started again without the last one's zone, or with AWAY=one without that node.
+They are started again without the last one's zone, or with AWAY=one without that node. With BY_ZONE=1 the loop goes zone by zone.
 
 Right: within 80 s every saved key can be read, with nothing from the operator.
 Control: the signals come at once.
@@ -14,6 +14,8 @@ def story():
     mount("-t", "tmpfs", "tmpfs", "/dev/shm")
     fleet = Fleet(memory_mb=128)
     names = fleet.spot(range(1, int(os.environ.get("NODES", 6)) + 1))
+    if os.environ.get("BY_ZONE"):
+        names.sort(key=lambda name: fleet.place[name][1])
     fleet.found(16)
     client = fleet.gateway()
     saved = save(client, {f"k{i}": b"%d" % i for i in range(200)})

@@ -38,6 +38,10 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/router/former.go", "; !d.anyRevival ||", "; true ||"}},
 		"a revival waits for the next change": {simulated("TestAVoterThatHasServedAFormerSelfIsReplaced", "nothing marks a former self"),
 			edit{"core/replica/former.go", "return revives(r) && ", "return false && "}},
+		"a shutdown crowds a zone": {simulated("TestAShutdownInALoopOutlastsAZone", "a shard stays down"),
+			edit{"core/membership/linger.go", "return conditions[voter].Lingering && ", "return false && "}},
+		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "before the deadline"),
+			edit{"core/replica/reconfigure.go", "(shutdown || !l.r.host.takenWithin(f.peer, 2*ahead))", "true"}},
 		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),
 			edit{"core/planner/neighbours.go", "\t\tn.denounceFormerSelves()\n", ""}},
 	} {

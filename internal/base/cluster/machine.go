@@ -56,6 +56,7 @@ type laterFields struct {
 	Choked      bool   `cbor:"choked,omitempty"`
 	OwnDeadline Millis `cbor:"own_deadline,omitempty"`
 	Restarted   bool   `cbor:"restarted,omitempty"`
+	Signalled   bool   `cbor:"signalled,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -92,6 +93,12 @@ func (m *Machine) Restarted() bool { return m.later().Restarted }
 func (m *Machine) SetRestarted(lately bool) {
 	m.editLater(func(l *laterFields) { l.Restarted = lately })
 }
+
+// Signalled reports whether its deadline is from SIGTERM alone, which may be part of a shutdown.
+func (m *Machine) Signalled() bool { return m.Doomed() && m.later().Signalled }
+
+// SetSignalled is for the machine's owner.
+func (m *Machine) SetSignalled(only bool) { m.editLater(func(l *laterFields) { l.Signalled = only }) }
 
 // OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is. Older releases leave it zero.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

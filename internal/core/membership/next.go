@@ -27,6 +27,9 @@ type Condition struct {
 	Awaited bool
 	// Refused learners are on a node that will not take them, or are standbys that cost too much.
 	Refused bool
+	// Lingering ones have only a signal, and time to spare.
+	Lingering bool
+	Zone      cluster.ZoneID
 }
 
 // Next returns the configuration that should follow, if any.
@@ -107,6 +110,9 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 			out = -1
 		case out < 0:
 			surplus = surplus.With(i)
+			continue
+		}
+		if out >= 0 && crowdsZone(c, conditions, i, out) && mayLinger(c, conditions, out) {
 			continue
 		}
 		if swap(c, i, out); out >= 0 && conditions[out].Awaited {

@@ -130,6 +130,7 @@ func (n *Node) tickHealth() {
 		}
 		n.roster.Announce(func(m *cluster.Machine) {
 			m.SetDeadline(deadline, deadline)
+			m.SetSignalled(deadline != 0 && h.final && !h.reclaimed)
 			m.AtRisk, m.Ailing = atRisk, ailing
 		})
 		h.accurate = n.now.Mono

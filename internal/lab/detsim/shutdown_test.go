@@ -2,7 +2,6 @@ package detsim
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -51,17 +50,41 @@ func TestAShutdownInALoopParksNoShard(t *testing.T) {
 	})
 }
 
-// Until its last signal a loop is a wave that spares some machines, and twelve let the planner crowd a zone.
-func TestOpenBugAShutdownInALoopDoesNotOutlastAZone(t *testing.T) {
+// Until its last signal a loop is a wave that spares some machines, and twelve leave room for three voters in a zone.
+func TestAShutdownInALoopOutlastsAZone(t *testing.T) {
 	inBothModes(t, func(t *testing.T) {
-		down := map[string]int{}
-		for _, gap := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+		for _, gap := range []time.Duration{2 * time.Second, 300 * time.Millisecond, 100 * time.Millisecond}[:seeds(3)] {
 			for _, byZone := range []bool{false, true} {
-				afterALoop(t, 12, gap, byZone, func(*cluster.Config) { down[fmt.Sprint(gap, " apart")]++ })
+				afterALoop(t, 12, gap, byZone, func(config *cluster.Config) {
+					t.Errorf("%v apart: a shard stays down with %s", gap, configText(config))
+				})
 			}
 		}
-		if len(down) > 0 {
-			t.Skipf("expected to fail: of 16 shards, so many stay down: %v (journal/bugs/shutdown-in-a-loop.md)", down)
-		}
+	})
+}
+
+func TestSignalsToTwoZonesStillMoveEveryShardToTheThird(t *testing.T) {
+	inBothModes(t, func(t *testing.T) {
+		inFleet(t, 1, 12, 1, 16, func(w *world) {
+			w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, 12, 50*time.Millisecond
+			w.foundAndSettle()
+			w.startTraffic()
+			for _, m := range w.machinesWhere(func(m *machine) bool { return m.facts.Zone != "z0" }) {
+				m.signalled = true
+				w.doom(m, 30*time.Second)
+				w.after(30*time.Second, func() { w.destroy(m) })
+			}
+			w.pass(26 * time.Second)
+			for _, shard := range w.shards() {
+				if staying := slices.DeleteFunc(w.voters(shard), func(m *machine) bool { return m.signalled }); len(staying) < 4 {
+					t.Errorf("4 s before the deadline a shard has %s", configText(w.ledger(shard).newest()))
+				}
+			}
+			w.pass(7 * time.Second)
+			w.traffic.stopped = true
+			w.awaitAnswers()
+			w.useEveryKey()
+			w.checkHistory()
+		})
 	})
 }
