@@ -42,6 +42,8 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/membership/linger.go", "return conditions[voter].Lingering && ", "return false && "}},
 		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "before the deadline"),
 			edit{"core/replica/reconfigure.go", "(shutdown || !l.r.host.takenWithin(f.peer, 2*ahead))", "true"}},
+		"the last nodes to stop repair for the first": {simulated("TestNoShardIsRepairedWhileItsCellStops", "a shard has moved"),
+			edit{"core/planner/stopping.go", "return m.silent() && m.AtRisk", "return false && m.AtRisk"}},
 		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),
 			edit{"core/planner/neighbours.go", "\t\tn.denounceFormerSelves()\n", ""}},
 	} {

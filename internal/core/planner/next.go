@@ -62,6 +62,8 @@ func (p *Planner) next(s *shard) step {
 		drop := s.drop(s.yielding(p.now))
 		drop.forFirst = s.yieldsDownTo < cluster.SavePools
 		return step{class: rescue, order: drop}
+	case stopsWithItsCell(p, s):
+		return step{class: s.ticket.class}
 	case s.short():
 		return p.replaceVoter(s)
 	case s.missing != 0 && p.mayStandIn(s):

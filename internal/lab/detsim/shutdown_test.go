@@ -88,3 +88,31 @@ func TestSignalsToTwoZonesStillMoveEveryShardToTheThird(t *testing.T) {
 		})
 	})
 }
+
+// All get SIGUSR1. Those of one zone stop at once, and the others linger for 5 s with leads that nobody is left to take.
+func TestNoShardIsRepairedWhileItsCellStops(t *testing.T) {
+	inBothModes(t, func(t *testing.T) {
+		inFleet(t, 1, 12, 1, 16, func(w *world) {
+			w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, 12, 50*time.Millisecond
+			w.foundAndSettle()
+			for _, m := range w.running() {
+				m.hinted = true
+				w.notify(m)
+			}
+			w.pass(100 * time.Millisecond)
+			before := map[cluster.ShardID][]*machine{}
+			for _, shard := range w.shards() {
+				before[shard] = w.voters(shard)
+			}
+			for _, m := range w.machinesWhere(func(m *machine) bool { return m.facts.Zone == "z1" }) {
+				w.kill(m)
+			}
+			w.pass(6 * time.Second)
+			for _, shard := range w.shards() {
+				if config := w.ledger(shard).newest(); slices.ContainsFunc(config.VoterNodes(), func(id cluster.NodeID) bool { return !slices.Contains(before[shard], w.homes[id]) }) {
+					t.Errorf("a shard has moved to %s", w.withNames(configText(config)))
+				}
+			}
+		})
+	})
+}
