@@ -40,7 +40,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/replica/former.go", "return revives(r) && ", "return false && "}},
 		"a shutdown crowds a zone": {simulated("TestAShutdownInALoopOutlastsAZone", "a shard stays down"),
 			edit{"core/membership/linger.go", "return conditions[voter].Lingering && ", "return false && "}},
-		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "before the deadline"),
+		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "a client saw an error"),
 			edit{"core/replica/reconfigure.go", "(shutdown || !l.r.host.takenWithin(f.peer, 2*ahead))", "true"}},
 		"the last nodes to stop repair for the first": {simulated("TestNoShardIsRepairedWhileItsCellStops", "a shard has moved"),
 			edit{"core/planner/stopping.go", "return m.silent() && m.AtRisk", "return false && m.AtRisk"}},
