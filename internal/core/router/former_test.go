@@ -12,7 +12,7 @@ import (
 func TestARouteThatLeadsNowhereIsNotGivenUpForAnOlderOne(t *testing.T) {
 	w := newMapWorld(t, 1, Options{})
 	w.run(time.Second)
-	d := w.router.routes
+	d := &w.router.routes
 	d.takePlanned([]wire.Route{{Epoch: 9, Term: 2, Voters: []cluster.NodeID{91, 92, 93}}})
 	if !d.allRefused(d.shards[0]) {
 		t.Fatal("the route leads somewhere")
