@@ -16,4 +16,4 @@ The order is still only among scripts that declare a key of the shard. A shard t
 
 **Cost.** That wait, of up to 10 s.
 
-**Test.** `TestTimeRisesWhenTheDateIsSetBack`; `test/faults/script_time_goes_back.py`. `TestOpenBugTimeGoesBackWithALargeStepOfTheDate` shows what is left.
+**Test.** `TestTimeRisesWhenTheDateIsSetBack`; `test/faults/script_time_goes_back.py`. `TestOpenBugTimeGoesBackWithALargeStepOfTheDate` and `test/faults/script_time_repeats.py` show what is left.

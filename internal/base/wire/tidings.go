@@ -26,6 +26,8 @@ type Tidings struct {
 	Partial bool      `cbor:",omitempty"`
 	// Histories are those of the Held that have been revived or recovered.
 	Histories map[cluster.ShardID]cluster.History `cbor:",omitempty"`
+	// Sought are children that it expects, and that nobody leads.
+	Sought []cluster.ShardID `cbor:",omitempty"`
 	// Strays are those in its cell of shards that it does not have.
 	Strays []StrayOn `cbor:",omitempty"`
 	// Fit means that its cell has the pools for a shard's voters.
@@ -97,6 +99,8 @@ type Ruling struct {
 	Moved []Holding `cbor:",omitempty"`
 	// Forked are those that have another history in another cell.
 	Forked []cluster.ShardID `cbor:",omitempty"`
+	// Undone are those of the Sought whose hashes a rebuilt ancestor owns again.
+	Undone []cluster.ShardID `cbor:",omitempty"`
 	// Removed are the Strays that may be deleted.
 	Removed []StrayOn `cbor:",omitempty"`
 }

@@ -138,18 +138,33 @@ func forget(p *Planner, s *shard) {
 // forgetUndone drops the children whose hashes a rebuilt ancestor owns again, since its recovery found no trace of the split.
 func forgetUndone(p *Planner) {
 	for i := len(p.shards) - 1; i >= 0; i-- {
-		s := p.shards[i]
-		for id := s.id; uint32(id) >= p.spec.Shards && !p.vouched(s); id = p.spec.Parent(id) {
-			parent := p.lodgers[p.spec.Parent(id)].Holding
-			if own := p.shard(p.spec.Parent(id)); own != nil {
-				parent = p.Neighbours.holding(own)
-			}
-			if parent.Serves && parent.Version >= cluster.RecoveryLeap && parent.Depth < p.spec.BornAt(id) {
-				forget(p, s)
-				break
-			}
+		if s := p.shards[i]; !p.vouched(s) && undone(p, s.id) {
+			forget(p, s)
 		}
 	}
+}
+
+func undone(p *Planner, id cluster.ShardID) bool {
+	for ; uint32(id) >= p.spec.Shards; id = p.spec.Parent(id) {
+		parent := p.lodgers[p.spec.Parent(id)].Holding
+		if own := p.shard(p.spec.Parent(id)); own != nil {
+			parent = p.Neighbours.holding(own)
+		}
+		if parent.Serves && parent.Version >= cluster.RecoveryLeap && parent.Depth < p.spec.BornAt(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// soughtChildren returns some that nobody leads. Only the cell that has their ancestor can tell whether they were undone.
+func soughtChildren(p *Planner) (ids []cluster.ShardID) {
+	for _, s := range p.shards {
+		if uint32(s.id) >= p.spec.Shards && !p.vouched(s) && p.now-s.ledUntil > tidingsFor && len(ids) < mostStrays {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
 }
 
 // mark sets or clears a shard's index in the sets of its machines.

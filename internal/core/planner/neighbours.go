@@ -78,7 +78,7 @@ func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 	p := n.p
 	t := &wire.Tidings{
 		From: p.fleet.machine(p.self).Contact(), Cell: p.cell, Homes: p.homes, Time: p.agreed, Histories: map[cluster.ShardID]cluster.History{},
-		Ask: ask, Partial: !p.informed(), Strays: n.strays, Fit: p.handover.fit, Doomed: p.handover.staying == 0,
+		Ask: ask, Partial: !p.informed(), Strays: n.strays, Sought: soughtChildren(p), Fit: p.handover.fit, Doomed: p.handover.staying == 0,
 		Needy: p.handover.inNeed() || p.queue.due[rescue] > 0, Berths: p.fleet.berths(cell, n.heard(cell) && n.cells[cell].needy), Wants: p.fleet.wants(cell),
 	}
 	for _, s := range p.shards {
@@ -103,7 +103,7 @@ func (n *neighbours) post(cell cluster.CellID, message wire.Control) {
 }
 
 func (n *neighbours) rule(cell cluster.CellID, ruling *wire.Ruling) {
-	if len(ruling.Moved)+len(ruling.Forked)+len(ruling.Removed) > 0 {
+	if len(ruling.Moved)+len(ruling.Forked)+len(ruling.Undone)+len(ruling.Removed) > 0 {
 		n.post(cell, ruling)
 	}
 }
@@ -168,6 +168,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 			ruling.Removed = append(ruling.Removed, stray)
 		}
 	}
+	ruling.Undone = slices.DeleteFunc(slices.Clone(t.Sought), func(id cluster.ShardID) bool { return !undone(p, id) })
 	if n.rule(t.Cell, ruling); asks {
 		n.tell(t.Cell, false)
 	}
@@ -222,6 +223,11 @@ func (n *neighbours) Heed(ruling *wire.Ruling) {
 	for _, id := range ruling.Forked {
 		if s := n.p.shard(id); s != nil {
 			s.rivalAbroadUntil, n.p.anyRival = n.p.now+tidingsFor, true
+		}
+	}
+	for _, id := range ruling.Undone {
+		if s := n.p.shard(id); s != nil && !n.p.vouched(s) {
+			forget(n.p, s)
 		}
 	}
 	for _, latest := range ruling.Moved {
