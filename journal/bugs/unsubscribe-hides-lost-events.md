@@ -1,4 +1,4 @@
-# `UNSUBSCRIBE` ends before the events of confirmed writes have come (open)
+# `UNSUBSCRIBE` ends before the events of confirmed writes have come
 
 **Found by** a model tester, on real processes, on the way to 0.9.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The events were still in their shards' outboxes. `UNSUBSCRIBE` takes its place only among the exchanges' messages.
 
-**Fix.** Not tried. It would have to wait for the outbox of every shard.
+**Fix.** Before it leaves a topic that may have events, the gateway asks every shard until that has sent the events which it had (`pubsub/outboxes.go`). Subscribers that wait together share the round. It needs format 7.
 
-**Test.** `unsubscribe_hides_lost_events.py`.
+**What else was tried.** On paper, skipping the round while events are switched off. Some may still be unsent then.
+
+**Cost.** Such an `UNSUBSCRIBE`, or `PUNSUBSCRIBE *`, reads every shard, and waits while one is away. The connection's later commands wait behind it, and its messages go on.
+
+**Test.** `TestUnsubscribeWaitsForTheEventsOfConfirmedWrites`, and `unsubscribe_hides_lost_events.py`.

@@ -65,3 +65,15 @@ func TestParcelFloorMutant(t *testing.T) {
 	simulated("TestAParcelsFloorBarsNoErrand", "does not serve").
 		catch(t, edit{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"})
 }
+
+func TestOutageMutant(t *testing.T) {
+	t.Parallel()
+	simulated("TestAnOutageUncountsNoSubscriber", "PUBLISH counts 0").
+		catch(t, edit{"core/replica/serve/outage.go", "return max(o.servedAt, 1)", "return 0"})
+}
+
+func TestUnsentEventsMutant(t *testing.T) {
+	t.Parallel()
+	simulated("TestUnsubscribeWaitsForTheEventsOfConfirmedWrites", "of 20 events").
+		catch(t, edit{"core/replica/serve/outbox.go", "return unsent[0].Index", "return 0"})
+}

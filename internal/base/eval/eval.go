@@ -119,12 +119,14 @@ type Call struct {
 	// Notify is the Kinds of the shard's Notifying. Parcel is nil unless the request is its Body.
 	Notify uint16
 	Parcel *Parcel
+	// Unsent is the first entry whose events their exchange may lack, or zero.
+	Unsent uint64
 	// Shut means that the shard follows another server. It then takes no client's write, and no key is garbage.
 	Shut bool
 	// Operator means that the request may change that.
 	Operator bool
-	// Parked means that the shard takes no writes, and may not have for long.
-	Parked bool
+	// OutageSince, unless zero, is a time since which the shard may have turned every write of some gateway away.
+	OutageSince cluster.Millis
 	// Now is the shard's time.
 	Now cluster.Millis
 	// Unsure means that Now may trail, so that no lifetime may begin by it. It is never so for a write.

@@ -110,3 +110,23 @@ func TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway(t *testing.T) {
 		t.Skip("expected to fail: the message missed the subscriber (journal/bugs/changes-of-subscriptions-queue.md)")
 	}
 }
+
+func TestAScriptAcrossShardsCountsASubscriberAfterAnOutage(t *testing.T) {
+	far := &severable{Cluster: commandtest.NewCluster(4)}
+	for _, r := range far.Map().Ranges() {
+		far.Shard(r.Shard).OutageSince = 1
+	}
+	withClients(t, far.Cluster, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+		dialFar, stop := servePipesOver(t, far, Options{})
+		defer stop()
+		dialFar().block("subscribe a").expect("*[$subscribe $a 1]")
+		far.cut.Store(true)
+		defer far.cut.Store(false)
+		time.Sleep(20 * time.Second)
+		for _, key := range []string{"a", "b", "c", "d", "e"} {
+			if got := dial().do("eval", "redis.call('incr', KEYS[1]) return redis.call('publish', 'a', 1)", "1", key); got.Int != 1 {
+				t.Errorf("beside %s, got %v", key, got)
+			}
+		}
+	})
+}

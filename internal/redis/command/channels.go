@@ -137,25 +137,16 @@ func inParallel(n int, do func(i int) error) error {
 	return group.Wait()
 }
 
-// errUncounted is since no gateway can renew its bell there, so that the live ones look dead.
-const errUncounted resp.Error = "NOTAPPLIED subscribers cannot be counted while their shard is parked"
-
 // countAudience is "_audience tag kind channel".
 func countAudience(x *request, args Args) error {
-	if x.Parked {
-		return errUncounted
-	}
 	e := openExchange(x, cluster.Hash(args[1]))
 	a, _ := e.channels.get(slices.Concat(args[2], args[3]))
-	_ = x.integer(e.count(a))
+	_ = x.integer(e.countSurely(a))
 	return cmp.Or(e.err, e.channels.err())
 }
 
 // listTopics is "_topics tag kind pattern [all]". An exchange has its share of a reply, or all of one.
 func listTopics(x *request, args Args) error {
-	if x.Parked {
-		return errUncounted
-	}
 	e := openExchange(x, cluster.Hash(args[1]))
 	var names Args
 	var audiences []audience
@@ -182,7 +173,7 @@ func listTopics(x *request, args Args) error {
 	}
 	heard := names[:0]
 	for i, name := range names {
-		if e.count(audiences[i]) > 0 {
+		if e.countSurely(audiences[i]) > 0 {
 			heard = append(heard, name)
 		}
 	}

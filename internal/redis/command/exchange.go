@@ -152,16 +152,6 @@ func (e *exchange) bellOf(l Listener) *bell {
 	return e.bells[at]
 }
 
-// count sums an audience's subscribers, but for those of gateways that seem to have died.
-func (e *exchange) count(a audience) (subscribers int64) {
-	for l, n := range a.all {
-		if b := e.bellOf(l); b.exists() && b.expiry.Add(countedLife-bellLife) > e.x.Now {
-			subscribers += int64(n)
-		}
-	}
-	return subscribers
-}
-
 func (e *exchange) eachPattern(yield func(pattern []byte, a audience) bool) {
 	for r := codec.NewReader(e.patterns.payload); r.More() && yield(r.Bytes(), r.Bytes()); {
 		continue
@@ -194,7 +184,8 @@ func (e *exchange) publish(m Message) (subscribers int64) {
 		}
 		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), right)
 	}
-	return e.count(to)
+	subscribers, _, _ = e.count(to)
+	return subscribers
 }
 
 // latest returns the number of the last message. Trimming leaves that one, and the log outlives every bell.

@@ -57,7 +57,11 @@ func fetchKeys(x *request, args Args) error {
 		if err != nil {
 			return err
 		}
-		p.addRow(row)
+		if value := excusedRow(x, &h); value != nil {
+			p.encoded = appendImageRow(p.encoded, row, value)
+		} else {
+			p.addRow(row)
+		}
 		if s, _ := h.decodeShape(); s.allRows() > 0 && int64(len(p.encoded)) < along {
 			p.addAlong(h.hash, &s)
 		}

@@ -107,3 +107,21 @@ func (e *exchange) publishEvent(r *codec.Reader) {
 		e.publish(Message{Channel: fmt.Appendf(nil, "__keyevent@%d__:%s", db, name), Payload: key})
 	}
 }
+
+// UnsentBody returns a read of how far a shard has sent its events. It needs cluster.Format7.
+func UnsentBody() []byte { return Body(Words("_unsent")) }
+
+// ReadUnsent reads its reply: the first entry whose events are not at their exchange, or zero, and the shard's last entry.
+func ReadUnsent(reply []byte) (unsent, last uint64, err error) {
+	v, err := Reply(reply)
+	r := codec.NewReader(v.Text)
+	return r.Uint(), r.Uint(), cmp.Or(err, r.Err())
+}
+
+// tellUnsent is "_unsent".
+func tellUnsent(x *request, _ Args) error {
+	if x.Unsent != 0 && x.Lane < eval.Large { // which only the leader has, and that gets the receipts
+		return x.needs(eval.Large)
+	}
+	return x.bulk(codec.AppendUints(nil, x.Unsent, x.Index))
+}

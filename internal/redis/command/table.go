@@ -307,6 +307,7 @@ func table() []group {
 			def("_hear", -2, internal, none, hear, "", ""),
 			def("_audience", 4, internal, one, countAudience, "", ""),
 			def("_topics", -4, internal, one, listTopics, "", ""),
+			def("_unsent", 1, internal, none, outwaiting(tellUnsent), "", ""),
 			def("_notifying", 1, internal, none, tellEventKinds, "", ""),
 			def("_notify", 3, internal|Write, none, setEventKinds, "", ""),
 			def("_events", 2, internal|Write, one, publishEvents, "", ""),

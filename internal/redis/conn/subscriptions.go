@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/pubsub"
@@ -90,12 +91,12 @@ func unsubscribe(kind command.TopicKind) handler {
 	return func(c *session, args command.Args) ([]byte, error) {
 		c.withMailbox(func(m *mailbox) {
 			if len(args) > 1 {
-				c.track(m.Unsubscribe(topicsOf(kind, args[1:])), args)
+				c.removeTopics(topicsOf(kind, args[1:]), args)
 				return
 			}
 			c.afterChanges(func() {
 				if topics := m.Topics(kind); len(topics) > 0 {
-					c.track(m.Unsubscribe(topics), args)
+					c.removeTopics(topics, args)
 					return
 				}
 				none := c.proto.AppendNil(resp.AppendBulk(c.proto.AppendPush(nil, 3), topicPrefixes[kind]+"unsubscribe"))
@@ -104,6 +105,22 @@ func unsubscribe(kind command.TopicKind) handler {
 		})
 		return nil, nil
 	}
+}
+
+// removeTopics first waits for their events that are still on the way to an exchange, unless the connection ends.
+func (c *session) removeTopics(topics []command.Topic, args command.Args) {
+	m, came := &c.mailbox, c.shared.Mono()
+	if c.shared.Backend.Format() < cluster.Format7 || !m.GetsEvents(topics) {
+		c.track(m.Unsubscribe(topics), args)
+		return
+	}
+	c.await(func() bool { return c.pipe.dismissed() || m.EventsSent(came) }, func() {
+		if c.began = c.pipe.now; c.pipe.dismissed() {
+			c.quitting = true
+		} else {
+			c.track(m.Unsubscribe(topics), args)
+		}
+	})
 }
 
 // withMailbox goes on once the earlier commands are answered, but for changes of subscriptions.

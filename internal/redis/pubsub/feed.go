@@ -186,9 +186,7 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 			f.step()
 			return
 		}
-		h.options.After(rest, func() {
-			h.mu.Lock()
-			defer h.unlock()
+		h.later(rest, func() {
 			end()
 			f.step()
 		})

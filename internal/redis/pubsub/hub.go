@@ -21,6 +21,7 @@ type Options struct {
 	Session uint64
 	Submit  func(...router.Call)
 	Format  func() cluster.Format
+	Map     func() cluster.Map
 	Mono    func() time.Duration
 	After   func(time.Duration, func())
 	// Fence holds the gateway's later writes to an exchange back until it is lifted, so that no message overtakes a subscription.
@@ -45,6 +46,8 @@ type Hub struct {
 	made int
 	// woken are to be told of something, once the lock is free.
 	woken []*Subscriber
+
+	rounds rounds
 }
 
 // New returns a Hub without subscribers.
@@ -70,6 +73,15 @@ func (h *Hub) unlock() {
 	for _, s := range woken {
 		s.wake()
 	}
+}
+
+// later calls a function with the lock held.
+func (h *Hub) later(pause time.Duration, do func()) {
+	h.options.After(pause, func() {
+		h.mu.Lock()
+		defer h.unlock()
+		do()
+	})
 }
 
 func (h *Hub) feedAt(exchange uint64) *feed {

@@ -31,6 +31,8 @@ type Subscriber struct {
 	plain, sharded int
 	// oldest is the change that is to be concluded next, or nil.
 	oldest *Change
+	// awaitsRound means that it is among rounds.waiting.
+	awaitsRound bool
 
 	mail []Letter
 	// early is the mail of subscriptions that the client has not been told of yet, and all that has followed that from the same
@@ -165,7 +167,9 @@ func (s *Subscriber) empty() {
 	}
 	s.release(s.mail)
 	s.release(s.early)
-	s.mail, s.early = nil, nil
+	if s.mail, s.early = nil, nil; s.awaitsRound {
+		s.awaitsRound, s.hub.rounds.waiting = false, slices.DeleteFunc(s.hub.rounds.waiting, func(other *Subscriber) bool { return other == s })
+	}
 	stepFeeds(all)
 }
 

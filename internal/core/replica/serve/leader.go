@@ -24,6 +24,8 @@ type Leader struct {
 	// answered is the last entry with a write that it has acknowledged.
 	answered uint64
 	requests int
+	// lastAtLook is what last was at the latest LookForOutage.
+	lastAtLook uint64
 }
 
 // Lead begins a term whose first entry has an index. Requests are held until that is applied.

@@ -108,6 +108,18 @@ func (o *Outbox) apply(c entry.OutboxChange, term, index uint64) *Outbox {
 	return o
 }
 
+// firstUnsent returns eval.Call.Unsent.
+func (s *Shard) firstUnsent(o *Outbox) uint64 {
+	var received uint64
+	if s.leader != nil {
+		received = s.leader.forwarding.received
+	}
+	if unsent := o.after(received); len(unsent) > 0 {
+		return unsent[0].Index
+	}
+	return 0
+}
+
 // forwarding is a leader's work on its outbox.
 type forwarding struct {
 	leader *Leader

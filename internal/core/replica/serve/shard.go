@@ -22,6 +22,7 @@ type Shard struct {
 	recent, frozen rows.Overlay
 	cache          rowCache
 	clock          eval.Clock
+	outage         outage
 
 	// leader is nil unless the replica leads.
 	leader *Leader

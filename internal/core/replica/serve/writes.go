@@ -234,7 +234,7 @@ func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = s.span, max(at.Time, now), at.Keys, at.NextExpiry
 	call.Notify, call.Shut = at.Outbox.kinds(), at.Shut
 	call.Clock, call.Lead, call.Format = &s.clock, s.front.lead, s.front.host.ClusterFormat()
-	call.Recovery, call.Parked = s.group.Config().Recovery(), s.group.Config().Parked()
+	call.Recovery, call.OutageSince, call.Unsent = s.group.Config().Recovery(), s.outage.since(s.front.time), s.firstUnsent(at.Outbox)
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), s.group.Applied(), at.deleted
 	call.Stored, call.Unsure = s.group.Stored(), s.front.unsure
 }

@@ -25,6 +25,8 @@ type Shard struct {
 	Lead     cluster.Millis
 	Format   cluster.Format
 	Recovery cluster.ReplicaID
+	// OutageSince is too.
+	OutageSince cluster.Millis
 	// Trails is how far its time is behind. It is unsure meanwhile, which a write outwaits.
 	Trails time.Duration
 	// Skew is how far its cell's running time and its date are both ahead.
@@ -59,7 +61,7 @@ func (s *Shard) begin(now cluster.Millis, write bool, lane eval.Lane) *eval.Call
 	s.Last.Locks, s.Last.Index, s.Last.Deleted = s.txns.Locks(), s.stamp, s.deleted
 	s.Last.Unsure, s.Last.Shut, s.Last.Operator = s.Trails > 0, s.shut, s.operator
 	s.Last.Notify, s.Last.Parcel = s.outbox.Kinds, s.outbox.parcel
-	s.Last.Recovery = s.Recovery
+	s.Last.Recovery, s.Last.OutageSince = s.Recovery, s.OutageSince
 	s.Last.Tx.Begin(rows.Overlay{Top: s.Rows, Base: rows.Empty{}})
 	return &s.Last
 }

@@ -1,0 +1,89 @@
+package detsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+func inIdleDepot(t *testing.T, shards int, play func(*depot)) {
+	t.Helper()
+	inIdleFleet(t, shards, func(w *world) { play(&depot{world: w, fronts: map[*process]*front{}}) })
+}
+
+// subscribed returns a caller of the second gateway, once it has subscribed. Its messages count as heard.
+func (s *depot) subscribed(command string) *caller {
+	c := s.newCaller(1)
+	if c.do(command, func(resp.Value) { c.pushed = func(resp.Value) { s.heard++ } }); !s.await(time.Minute, func() bool { return c.pushed != nil }) {
+		fail("a healthy cluster does not answer", "%s", command)
+	}
+	return c
+}
+
+// The subscriber's gateway comes back last, so that no renewal is ahead of the message.
+func TestAnOutageUncountsNoSubscriber(t *testing.T) {
+	for _, leaders := range []string{"pauses", "stays", "dies"} {
+		t.Run("the leader "+leaders, func(t *testing.T) {
+			inIdleDepot(t, 1, func(s *depot) {
+				s.subscribed("subscribe news")
+				s.pass(10 * time.Second)
+				leader := s.leader(0)
+				var resumes []func()
+				for _, m := range s.voters(0) {
+					if (m != leader && len(resumes) < 3) || leaders == "pauses" {
+						resumes = append(resumes, m.process.pause(false))
+					}
+				}
+				s.pass(17 * time.Second)
+				defer s.gateways[1].process.pause(false)()
+				if leaders == "dies" {
+					s.destroy(leader)
+				}
+				for _, resume := range resumes {
+					resume()
+				}
+				if got := s.ask("publish news x")[0]; got != "1" {
+					t.Errorf("PUBLISH counts %s", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOutageRevivesNoDeadSubscriber(t *testing.T) {
+	inIdleDepot(t, 1, func(s *depot) {
+		s.subscribed("subscribe news")
+		s.pass(10 * time.Second)
+		s.gateways[1].process.pause(false)
+		s.pass(18 * time.Second)
+		s.destroy(s.leader(0))
+		if got := s.ask("publish news x")[0]; got != "0" {
+			t.Errorf("PUBLISH counts %s", got)
+		}
+	})
+}
+
+func TestUnsubscribeWaitsForTheEventsOfConfirmedWrites(t *testing.T) {
+	inIdleDepot(t, 6, func(s *depot) {
+		s.turnEventsOn()
+		c, heard := s.subscribed("psubscribe __keyspace@0__:*"), -1
+		release := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Control, func(c wire.Control) bool { e, ok := c.(*wire.Errand); return ok && e.Delivery != nil })
+		})
+		for n := range 10 {
+			s.ask(fmt.Sprintf("mset a%d v b%d v", n, n))
+		}
+		c.do("punsubscribe", func(resp.Value) { heard = s.heard })
+		if s.pass(3 * time.Second); s.heard == 20 {
+			t.Error("no event was held up")
+		}
+		release(false)
+		if s.await(time.Minute, func() bool { return heard >= 0 }); heard != 20 {
+			t.Errorf("it ended with %d of 20 events", heard)
+		}
+	})
+}

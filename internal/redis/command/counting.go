@@ -1,0 +1,56 @@
+package command
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// A gateway is taken for dead once it has let countedLife pass without a renewal that its shard could have taken.
+// If an outage began before that, nobody can tell until the outage is over.
+
+const errUncounted resp.Error = "NOTAPPLIED subscribers cannot be counted until their shard has taken writes for a few seconds"
+
+// overdueAt is when a bell with some expiry has gone unrenewed for countedLife.
+func overdueAt(expiry cluster.Millis) cluster.Millis { return expiry.Add(countedLife - bellLife) }
+
+// excused reports whether a bell with some expiry has become overdue during an outage.
+func excused(x *request, expiry cluster.Millis) bool {
+	return x.OutageSince != 0 && x.OutageSince < overdueAt(expiry) && overdueAt(expiry) <= x.Now
+}
+
+// count sums an audience's subscribers, but for those of gateways that have died. It reports whether any bell is overdue, and whether one of those has counted.
+func (e *exchange) count(a audience) (subscribers int64, overdue, doubtful bool) {
+	for l, n := range a.all {
+		switch b := e.bellOf(l); {
+		case !b.exists():
+		case overdueAt(b.expiry) > e.x.Now:
+			subscribers += int64(n)
+		case excused(e.x, b.expiry):
+			subscribers, overdue, doubtful = subscribers+int64(n), true, true
+		default:
+			overdue = true
+		}
+	}
+	return subscribers, overdue, doubtful
+}
+
+// countSurely is count for PUBSUB, which can fail at no cost to a message.
+func (e *exchange) countSurely(a audience) int64 {
+	subscribers, overdue, doubtful := e.count(a)
+	if overdue && e.x.Lane < eval.Large { // which only the leader has, and that knows most of an outage
+		e.err = e.x.needs(eval.Large)
+	} else if doubtful {
+		e.err = errUncounted
+	}
+	return subscribers
+}
+
+// excusedRow returns nil, unless a head is an excused bell. An image knows of no outage, so it gets a row that still counts for a while.
+func excusedRow(x *request, h *head) []byte {
+	if !h.exists() || !h.inExchange() || h.name[1] != ofBell || !excused(x, h.expiry) {
+		return nil
+	}
+	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.kind), h.stamp, uint64(x.Now.Add(bellLife-countedLife+ListenEvery))), h.payload)
+}
