@@ -15,7 +15,7 @@ A mend without a leader used to need a source that had happened to apply between
 But in both runs that looked, the shard was not healthy 40 s later, with a copy that did not end. The cause was not found, so the change was taken back.
 
 **Cost.** A recovery, and a dry run, take as long as the slowest survivor needs to read its chosen copies, and to mend them. Nodes of earlier releases read nothing.
-If the block goes bad between the read and the first copy, the operator must still stop that node and give it up too.
+If the block goes bad between the read and the first copy, the operator must still stop that node and give it up too. A second `recover` fails and says so (`TestRecoverFailsBesideARebuiltCopyThatHasGoneBad`, `rebuilt_copy_goes_bad.py`).
 
 **Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, `TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend` in `internal/core/node`, `TestAMendNeedsNoLeaderToBringTwoReplicasToOneEntry` in `internal/core/replica`,
 `TestVerifyFindsABlockThatNothingHasRead` in `internal/driver/store`, and `test/faults/recover_from_bad_block.py`.

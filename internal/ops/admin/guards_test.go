@@ -83,3 +83,18 @@ func TestAReplicaThatAwaitsItsFirstCopyNeedNotStoreTheFence(t *testing.T) {
 		t.Error("it does not wait for one that has")
 	}
 }
+
+func TestRecoverFailsBesideARebuiltCopyThatHasGoneBad(t *testing.T) {
+	f := newFleet(t, oneCell)
+	f.seeds = nil
+	f.addSeed(t, oneCell.ID, cluster.Machine{ID: 21, Name: "a"}, func(self cluster.Machine, question wire.Control) wire.Control {
+		if _, ok := question.(*wire.Inspect); !ok {
+			return &wire.Description{Spec: oneCell, Self: self, Planner: self.ID, Machines: []cluster.Machine{self}}
+		}
+		config := cluster.NewConfig([]cluster.Machine{self})
+		config.Skipped = cluster.IDRanges{{To: 1}}
+		return &wire.Inspection{Replicas: []wire.ReplicaFacts{{Replica: 1, Config: config, HasLeader: true, Unreadable: true}}}
+	})
+	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true})
+	wantError(t, err, "was rebuilt on a, whose copy has a bad block")
+}

@@ -147,6 +147,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		} else if len(cell.unseen) > 0 && len(cell.repairs)+len(cell.spared) > 0 {
 			return nil, errUnseen(cell.unseen[0])
 		}
+		unfinished = errors.Join(unfinished, cell.checkRebuilt())
 	}
 	mayBeLeftBehind := leftBehind(cells)
 	// A cell whose shards all return by themselves is left alone.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -66,4 +67,17 @@ func (c *Client) verify(ctx context.Context, cell *cellRecovery, wanted verified
 		}
 	}
 	return nil
+}
+
+// checkRebuilt fails if a copy has gone bad since a shard was rebuilt from it. It leads, so no plan has that shard, but it can gain no voter.
+func (cell *cellRecovery) checkRebuilt() (err error) {
+	for i, s := range cell.survivors {
+		for _, r := range s.Replicas {
+			if r.Unreadable && r.Replica == r.Config.Recovery() && r.Config.Voters(cluster.Incoming) == 1 {
+				err = errors.Join(err, fmt.Errorf("%s was rebuilt on %s, whose copy has a bad block and cannot be passed on: "+
+					"save that node's data directory, stop it, and run this again to give it up too", ShardLabel(r.Shard), Label(&cell.answering[i])))
+			}
+		}
+	}
+	return err
 }
