@@ -67,3 +67,20 @@ func TestCeleryFindsAResultInItsKeyOrOnItsChannel(t *testing.T) {
 		sub.expect("*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]")
 	})
 }
+
+// Django takes a read that crosses the close for a missing session.
+func TestAStoppingGatewayClosesRedisPyBehindAReply(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
+		busy, idle := dial().as("redis-py"), dial().as("redis-py")
+		go stop()
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		busy.block("incr cart").expect("1")
+		busy.block("get cart").expect("$1")
+		if busy.expectClosed(); time.Since(began) > 500*time.Millisecond {
+			t.Errorf("the close came after %v", time.Since(began))
+		}
+		idle.expectClosed()
+	})
+}

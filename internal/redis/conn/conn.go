@@ -82,6 +82,8 @@ type Conn struct {
 	in      input
 	// stopAt is when to take no more input, once the gateway is stopping, and otherwise zero.
 	stopAt time.Duration
+	// stopsBehindReply means that a lone read brings that forward. Anything else may be the start of a pipeline.
+	stopsBehindReply bool
 }
 
 // Open returns a new connection. Its id must be new too.
@@ -114,7 +116,11 @@ func (c *Conn) Flush() State {
 	if forbidden {
 		c.Break()
 	}
-	p.tick()
+	if p.tick(); c.session.blocking && c.session.pausedUntil != 0 && in.pending() {
+		p.retries.sound() // for the commands behind it
+	} else if p.vigil == nil && !c.session.blocking {
+		p.retries.rest()
+	}
 	if in.over && !p.ended && p.settled() {
 		p.end()
 	}

@@ -9,11 +9,13 @@ type habits struct {
 	timesPipelines, bearsPipelines bool
 	// raises means that it leaves a transaction whose WATCH has failed, and returns the connection to its pool without an UNWATCH.
 	raises bool
+	// looksFirst means that it looks whether a pooled connection is closed before it uses that.
+	looksFirst bool
 }
 
 var drivers = map[string]habits{
 	"go-redis":   {timesPipelines: true},
-	"redis-py":   {bearsPipelines: true, raises: true},
+	"redis-py":   {bearsPipelines: true, raises: true, looksFirst: true},
 	"node-redis": {bearsPipelines: true},
 	"ioredis":    {bearsPipelines: true},
 }

@@ -187,6 +187,9 @@ func (c *Conn) Handle() {
 	for c.handleBuffered(); !in.stalled && !s.quitting && in.chunks.Len() > 0; c.handleBuffered() {
 		c.takeAhead()
 	}
+	if c.stopsBehindReply && p.ops.Len() == 1 && p.ops.Front().body != nil && !p.ops.Front().write && p.company == 1 && !in.pending() {
+		c.stopAt = p.now
+	}
 	// For short words, their list is most of the memory.
 	if s.then == nil {
 		s.words = 0

@@ -79,7 +79,7 @@ type op struct {
 	mutes func(reply []byte) bool
 	// stalls, if not nil, is called when a failure of it is withheld.
 	stalls func()
-	lane  *lane
+	lane   *lane
 	// refusal, on one that is being added, is its answer.
 	refusal error
 	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.

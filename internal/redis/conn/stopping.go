@@ -11,6 +11,9 @@ import (
 const (
 	// DrainLimit is how long a stopping gateway waits for its clients. For the last answerTime of that, it only fails their commands.
 	DrainLimit, answerTime = 14 * time.Second, time.Second
+	// lookGrace is how long an idle connection stays, if its client looks for a close before each command. A close that
+	// follows a reply at once is seen by that look. At any other moment it may cross a command, which Django takes for a missing session.
+	lookGrace = time.Second
 	// moveGrace is how long clients get to switch to the successor.
 	moveGrace = 5 * time.Second
 )
@@ -40,6 +43,8 @@ func (c *Conn) Stop() {
 		notice := resp.AppendBulk([]byte(">4\r\n"), "MOVING")
 		notice = resp.AppendInt(resp.AppendInt(notice, int64(s.started.Wall)), int64(moveGrace/time.Second))
 		p.push(resp.AppendBulk(notice, s.Successor))
+	} else if p.habits.looksFirst && p.settled() && !c.in.stalled {
+		c.stopAt, c.stopsBehindReply = p.now+lookGrace, true
 	}
 }
 

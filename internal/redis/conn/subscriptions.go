@@ -134,10 +134,16 @@ func (c *session) withMailbox(then func(*mailbox)) {
 // changing reports whether a change of subscriptions is unanswered. Only another may then begin.
 func (c *session) changing() bool { return len(c.mailbox.changes) > 0 }
 
-// afterChanges goes on once the changes of subscriptions are answered, unless the connection ends first.
+// afterChanges goes on once the changes of subscriptions are answered, unless the connection ends first. That wait is part of a write's hold.
 func (c *session) afterChanges(then func()) {
 	c.await(func() bool { return !c.changing() || c.pipe.dismissed() }, func() {
-		if c.began = c.pipe.now; c.changing() {
+		if waited := c.pipe.now - c.began; waited > c.shared.WriteHold {
+			c.began = c.pipe.now
+			c.pipe.bans.addStale()
+		} else if waited >= stallTime {
+			c.pipe.haste.stall = c.pipe.now
+		}
+		if c.changing() {
 			c.quitting = true
 		} else {
 			then()

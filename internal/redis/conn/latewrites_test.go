@@ -1,0 +1,40 @@
+package conn
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAWriteBehindAChangeOfSubscriptionsHasOneHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		s.ask("subscribe news")
+		w.stall(20 * time.Second)
+		if got := s.ask("unsubscribe news", "set k old", "set other old"); !strings.HasPrefix(got, "-NOTAPPLIED") || s.ask("exists k other") != "0" {
+			t.Errorf("it got %s", got)
+		}
+		if got := s.ask("set k new"); got != "+OK" {
+			t.Errorf("its retry got %s", got)
+		}
+		w.finish()
+	})
+}
+
+func TestAWriteBehindABlockedPopEndsWithItsClient(t *testing.T) {
+	for cutOff, want := range map[bool]string{true: "0", false: "1"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			s := w.dial()
+			if s.send("blpop jobs 20", "set k old"); cutOff {
+				s.cutOffAt = w.Mono() + time.Second
+			}
+			if w.run(30 * time.Second); w.dial().ask("exists k") != want {
+				t.Errorf("cut off: %t, but the key's count is not %s", cutOff, want)
+			}
+			w.finish()
+		})
+	}
+}
