@@ -142,7 +142,7 @@ func (s *shard) assessLearners(learners cluster.MemberSet) {
 		switch voter, samePool := s.target(i); {
 		case voter >= 0 && s.failing.Has(voter):
 			s.failing &^= only(voter)
-		case s.vacancies > 0 && !samePool:
+		case s.vacancies > 0 && (!samePool || s.nodes[voter].Departing()): // or it frees the learner that was to replace that voter
 			s.vacancies--
 		case voter >= 0 && s.staying.Has(voter) && !replaced.Has(voter) && !s.worsens(voter, i):
 			routine, replaced = routine.With(i), replaced.With(voter)
@@ -180,7 +180,7 @@ func (s *shard) target(learner int) (voter int, samePool bool) {
 		return voter, samePool
 	}
 	for i, m := range s.nodes {
-		if s.failing.Has(i) && (named < 0 || m.Departing()) && (voter < 0 || !s.failing.Has(voter) || m.horizon() < s.nodes[voter].horizon()) {
+		if s.failing.Has(i) && (named < 0 || samePool || m.Departing()) && (voter < 0 || !s.failing.Has(voter) || m.horizon() < s.nodes[voter].horizon()) {
 			voter = i
 		}
 	}
@@ -210,7 +210,7 @@ func (s *shard) assessHorizons(leavers cluster.MemberSet, now cluster.Millis) {
 func (s *shard) reckon(now cluster.Millis) {
 	horizons := make([]cluster.Millis, 0, cluster.MaxMembers)
 	for i, m := range s.nodes {
-		if s.bridges.Has(i) || (s.failing.Has(i) && !s.behind.Has(i)) {
+		if (s.bridges.Has(i) && !s.outlastedInItsPool(i)) || (s.failing.Has(i) && !s.behind.Has(i)) {
 			horizons = append(horizons, m.horizon())
 		}
 	}

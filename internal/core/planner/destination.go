@@ -162,8 +162,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 func (s *shard) admits(m *machine, vacated cluster.MemberSet) bool {
 	for i := range s.config.Members {
 		member := &s.config.Members[i]
-		// A replaced voter stays until some copy lasts, so it must not be in the way of the first.
-		lends := vacated.Has(i) || (member.Retired && s.safe == 0 && s.nodes[i].Doomed() && m.cond != leaving)
+		lends := vacated.Has(i) && (!s.bridges.Has(i) || outlasts(m.horizon(), s.nodes[i].horizon()))
 		if member.Node == m.ID || (member.Pool == m.Pool && !lends) {
 			return false
 		}

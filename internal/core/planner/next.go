@@ -112,16 +112,15 @@ func (p *Planner) replaceVoter(s *shard) step {
 	if promotable && (s.safe < cluster.ReplicationFactor-1 || voter < 0 || !s.promotionWorsens(voter)) {
 		return p.promoteFor(s, voter)
 	}
-	vacated := s.failing | spare | s.useless
+	vacated := s.failing | spare | s.useless | s.bystanders()
 	if s.awaitsAnchor(p.now) { // it lends its pool, and stays
 		vacated |= s.lapsed
 	}
 	opening := s.opening(vacated, false, min(s.safe, cluster.ReplicationFactor-1))
 	opening.abroad = true
 	to := p.destination(s, &opening)
-	if to == nil && s.lapsed&^vacated != 0 { // one of few sources gives way too, if its pool is the only place
-		opening.vacated, spare = vacated|s.lapsed, s.lapsed
-		to = p.destination(s, &opening)
+	if wider, better := p.pastTheDoomed(s, opening, to); better != nil {
+		opening, to, spare = wider, better, spare|s.lapsed
 	}
 	if to != nil && s.unreached != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening) {
 		to = p.bestDestination(s, &opening, nil) // another try at an unreached machine beats waiting
@@ -149,7 +148,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 		return cmp.Or(p.handover.refuge(s), p.relieve(s), secondCopy(p, s), step{class: class, why: whyNoPlace})
 	case !to.hasRoom(s.claim()):
 		return step{class: class, order: order{to: to}, why: whyNoRoom}
-	case spare != 0 && (!s.admits(to, s.failing) || len(s.nodes) == cluster.MaxMembers):
+	case spare != 0 && (!s.admits(to, opening.vacated&^spare) || len(s.nodes) == cluster.MaxMembers):
 		return step{class: class, order: s.drop(spare)}
 	case len(s.nodes) == cluster.MaxMembers: // until a learner has caught up
 		return step{class: class}
