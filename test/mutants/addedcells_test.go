@@ -34,6 +34,8 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/planner/neighbours.go", "n.takeWants(t); ", ""}},
 		"a doomed standby bars its pool": {simulated("TestADoomedStandbyGivesUpItsPool", "was parked"),
 			edit{"core/planner/lending.go", "lenders&^o.vacated == 0 ||", "true ||"}},
+		"a stopped cell goes without a word": {simulated("TestACellThatIsStoppedSaysThatItIsVacant", "calls [] vacant"),
+			edit{"core/node/farewell.go", "if n.host == nil ||", "if true ||"}},
 		"a doomed learner bars its pool": {simulated("TestADoomedLearnerGivesUpItsPool", "was lost"),
 			edit{"core/planner/lending.go", "s.safe < cluster.SavePools && m.Departing()", "s.safe < cluster.SavePools && m.Departing() && false"}},
 		"old disks of a founded cell do not wait for the others": {simulated("TestOldDisksOfAFoundedCellReviveNoShard", "two leaders in one term"),

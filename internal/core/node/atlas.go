@@ -160,7 +160,9 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	if urgent || c.lacksNameplates(&old) || (changed && c.now.Mono >= c.rowDue) {
 		row.Nameplates = c.nameplates(slices.Concat(row.Contacts, row.Unmet), &old)
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
-		c.mergeFirsthand([]cluster.CellSummary{row})
+		if c.mergeFirsthand([]cluster.CellSummary{row}); row.Vacant && !old.Vacant {
+			c.sayFarewell(row)
+		}
 	}
 }
 

@@ -51,6 +51,7 @@ type machine interface {
 	Stop(done func())
 	Err() error
 	Empty() bool
+	OwesFarewell() bool
 	Self() cluster.Machine
 	Spec() cluster.Spec
 	Stats() node.Stats

@@ -176,7 +176,7 @@ func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 		return false
 	}
 	stays := func(other wire.MachineStatus) bool { return other.Cell == m.Cell && !other.Silent && !other.Leaving() }
-	if cell := status.Cells[m.Cell]; cell.Shards.Total == 0 && len(status.Cells) > int(status.Spec.Cells) && !cell.Vacant && !slices.ContainsFunc(status.Machines, stays) {
+	if cell := status.Cells[m.Cell]; cell.Shards.Total == 0 && len(status.Cells) > 1 && !cell.Vacant && !slices.ContainsFunc(status.Machines, stays) {
 		return false // its cell has yet to tell the others that it is empty
 	}
 	// A planner cannot count the replicas of shards that it has not heard from, which any of another cell
