@@ -21,7 +21,7 @@ func (s *shard) bystanders() cluster.MemberSet {
 }
 
 // pastTheDoomed widens an opening to the pools of all lenders. It returns a machine there if that outlasts the best elsewhere, which may be nil.
-func (p *Planner) pastTheDoomed(s *shard, o opening, best *machine) (opening, *machine) {
+func pastTheDoomed(p *Planner, s *shard, o opening, best *machine) (opening, *machine) {
 	lenders := s.lenders() | s.lapsed
 	if lenders&^o.vacated == 0 || (best != nil && best.cond != leaving) {
 		return o, nil

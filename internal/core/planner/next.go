@@ -119,7 +119,7 @@ func (p *Planner) replaceVoter(s *shard) step {
 	opening := s.opening(vacated, false, min(s.safe, cluster.ReplicationFactor-1))
 	opening.abroad = true
 	to := p.destination(s, &opening)
-	if wider, better := p.pastTheDoomed(s, opening, to); better != nil {
+	if wider, better := pastTheDoomed(p, s, opening, to); better != nil {
 		opening, to, spare = wider, better, spare|s.lapsed
 	}
 	if to != nil && s.unreached != nil && opening.asVoter(to) >= zoneCrowded && p.mayAwaitZone(s, &opening) {
