@@ -8,8 +8,11 @@
 
 **Fix.** The refusal says that the machine takes no offer. The node keeps that for 2 s, and lets one replica ask in each 300 ms (`replica/busyheirs.go`). Any other answer ends it.
 
-**Cost.** An offer may reach a machine that has become free 300 ms later.
+**The same without leaders.** Their orders are accepted, but were repeated as often. With four holders dead, 843 of 2,000 shards had no copy (the check's argument `leaderless`).
+At format 7 a node with over 60 replicas now repeats an unchanged order ever more seldom, down to once in 3 s, and its receiver keeps it for longer (`replica/reminders.go`).
 
-**What is left.** Orders for shards without a leader, and offers to full machines, are still repeated by each replica. The tester's runs with 5,000 shards on busy processors were not repeated.
+**Cost.** An offer may reach a machine that has become free 300 ms later. If the source of a salvage dies, one with a shorter log takes over up to 3 s later.
 
-**Test.** `TestOffersDoNotJamTheRescue`, which lost 78 of 400 shards before, with a planted bug, and the check.
+**What is left.** Offers to full machines are still repeated by each replica. On links of 40 to 60 kB/s the simulation still lost 10 to 74 of 400 leaderless shards, against 71 to 187 before. That was not traced. The tester's runs with 5,000 shards on busy processors were not repeated.
+
+**Test.** `TestOffersDoNotJamTheRescue`, which lost 78 of 400 shards before, and `TestOrdersDoNotJamTheSalvage`, which lost 71, each with a planted bug, and the check.

@@ -4,10 +4,12 @@ A first copy of every shard takes about 5 MB in all, and those links carry 45 MB
 
 Right (P6, P27): every saved key can be read once the machines have gone.
 Control: 200 shards on the same links, which hold 15 MB of data.
+With the argument `leaderless` there are 2,000 shards, and four holders die at once. `recover` must then find a copy of each.
 """
 from cells import *
 
-SHARDS = int(E("SHARDS", 200 if CONTROL else 1000))
+LEADERLESS = "leaderless" in sys.argv
+SHARDS = int(E("SHARDS", 200 if CONTROL else 2000 if LEADERLESS else 1000))
 
 
 def received_mb(names):
@@ -26,14 +28,22 @@ def story():
         m.limit(name)
     time.sleep(3)
     before = received_mb(new)
+    if LEADERLESS:
+        for name in old[:4]:
+            m.kill(name)
+        old = old[4:]
     m.reclaim(old, 30)
-    need(within(40, lambda: len(m.address) == len(new)), "the machines did not go")
+    need(within(40, lambda: not set(old) & set(m.address)), "the machines did not go")
     took = f"the machines that stay received {received_mb(new) - before:.0f} MB"
     for name in new:
         m.unlimit(name)
     time.sleep(8)
     plan = m.command("recover", "--all-silent", "--dry-run")
     lost = (plan.stdout + plan.stderr).count("ALL ITS DATA IS LOST")
+    if LEADERLESS:
+        need(plan.returncode == 0, f"recover failed: {plan.stderr}")
+        expect(not lost, f"{took}, and `recover` finds nothing of {lost} of {SHARDS} shards")
+        return f"every shard has a copy, and {took}"
     expect_saved(m.client(), saved, 5, f"after the wave, {took}, `recover` finds nothing of {lost} of {SHARDS} shards, and")
     return f"every key outlasted the wave, and {took}"
 

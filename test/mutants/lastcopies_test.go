@@ -61,6 +61,8 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/absentees.go", "if h.Format < cluster.Format7 {", "if false {"}},
 	{"every replica is offered to a machine that takes no offer", []catcher{simulated("TestOffersDoNotJamTheRescue", "have no copy")},
 		edit{"core/node/fetch.go", "m.Index = 1", ""}},
+	{"every order of a salvage is repeated as often as the first", []catcher{simulated("TestOrdersDoNotJamTheSalvage", "have no copy")},
+		edit{"core/replica/reminders.go", "if order.Led ||", "if true ||"}},
 	{"a dropped survivor is missed after its wave", []catcher{simulated("TestADroppedSurvivorIsForgottenWhenTheNoticesAreWithdrawn", "were absent")},
 		edit{"core/replica/absentees.go", "return len(c.Absent) > 0", "return false"}},
 	{"a demotion lets the waiting writes go", []catcher{simulated("TestAWriteGoesOnWaitingWhenItsVotersAreDemoted", "a saved write died")},

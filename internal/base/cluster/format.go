@@ -43,7 +43,7 @@ const Format6 Format = 6
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
 //   - a configuration's revivals, and the atlas's verdicts on them
-//   - appends to a spare copy
+//   - appends to a spare copy, and orders of salvages that are repeated seldom
 //   - cells that say that they are in need or keep their own time, and shards that move between founded cells
 const Format7 Format = 7
 

@@ -221,6 +221,8 @@ type Fetch struct {
 	Led bool `cbor:",omitempty"`
 	// Applied, if not zero, asks for a Pledge, and is how far the leader has applied the log. It needs Format7.
 	Applied uint64 `cbor:",omitempty"`
+	// Every, unless it is zero, is the longest until a salvage's order is repeated. It needs Format7.
+	Every time.Duration `cbor:",omitempty"`
 }
 
 // LogEnd names the last entry of a log.

@@ -85,7 +85,7 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 			q.refuse(leader, order) // it cannot be fetched from here, and only one machine is asked at a time
 		case f.Replica == cluster.Salvaged && order.Replica == cluster.Salvaged && f.End == order.End:
 			// Survivors with the same log share the work.
-			if f.ordered = q.now.Mono; !slices.Contains(f.Sources, leader) {
+			if f.ordered, f.Every = q.now.Mono, max(f.Every, order.Every); !slices.Contains(f.Sources, leader) {
 				f.Sources = append(slices.Clip(f.Sources), leader)
 			}
 			if order.Urgency.Safe < f.Urgency.Safe {
@@ -134,7 +134,7 @@ func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
 	if order.Replica != cluster.Salvaged {
 		return order.Replica >= f.Replica || f.Replica == cluster.Salvaged
 	}
-	return (f.Replica == cluster.Salvaged && f.End.Before(order.End)) || now-f.ordered > fetchExpiry/2
+	return (f.Replica == cluster.Salvaged && f.End.Before(order.End)) || now-f.ordered > fetchExpiry/2+f.Every
 }
 
 // tick keeps the most urgent snapshots running.

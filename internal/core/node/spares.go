@@ -66,5 +66,5 @@ func expiryOf(order *wire.Fetch) time.Duration {
 	if replica.OrdersSpare(order) {
 		return 3 * fetchExpiry
 	}
-	return fetchExpiry
+	return max(fetchExpiry, 3*order.Every)
 }

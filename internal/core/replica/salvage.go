@@ -40,7 +40,8 @@ type salvage struct {
 	votersAt time.Duration
 	wanted   bool
 	// needless means that its shard had a leader when it last looked, and that no machine was worth an offer.
-	needless bool
+	needless  bool
+	reminders reminders
 }
 
 // tick repeats the order to fetch the replica, to three machines. One that has
@@ -87,10 +88,13 @@ func (s *salvage) tick(r *Replica) {
 				safe++
 			}
 		}
-		h.Out.Control(to.Contact(), &wire.Fetch{
+		order := &wire.Fetch{
 			Shard: r.shard, Depth: c.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
 			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
-		})
+		}
+		if s.reminders.due(h, to.ID, order) {
+			h.Out.Control(to.Contact(), order)
+		}
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 // lostOnThinLinks has a wave take all six holders of many empty shards, beside three new machines. It returns how many have no copy then.
-func lostOnThinLinks(t *testing.T, wave func(w *world, holders []*machine)) (lost int) {
-	const shards, linkRate = 400, 200_000
+func lostOnThinLinks(t *testing.T, linkRate int, wave func(w *world, holders []*machine)) (lost int) {
+	const shards = 400
 	inFleet(t, 1, 6, 1, shards, func(w *world) {
 		w.setup.onDemand, w.setup.memoryBytes, w.setup.checkpointBytes, w.maxEvents = 0, 256<<20, 16<<20, math.MaxInt
 		w.setup.copyTime = 200 * time.Millisecond
@@ -46,7 +46,7 @@ func lostOnThinLinks(t *testing.T, wave func(w *world, holders []*machine)) (los
 func TestOffersDoNotJamTheRescue(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	if lost := lostOnThinLinks(t, func(w *world, holders []*machine) {
+	if lost := lostOnThinLinks(t, 200_000, func(w *world, holders []*machine) {
 		for _, m := range holders {
 			w.doom(m, shortNotice)
 		}
@@ -58,7 +58,7 @@ func TestOffersDoNotJamTheRescue(t *testing.T) {
 func TestOrdersDoNotJamTheSalvage(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	if lost := lostOnThinLinks(t, func(w *world, holders []*machine) {
+	if lost := lostOnThinLinks(t, 100_000, func(w *world, holders []*machine) {
 		for _, m := range holders[:4] {
 			w.crash(m)
 		}
