@@ -8,6 +8,9 @@
 | The running times are over a second apart | To ask for help joined the times, which would end lifetimes early | The row that opens the cell says that each keeps its own. Doomed replicas then draw heirs from the atlas, even if they have a leader |
 | The shard has no leader, and the other cell is full | Room for a salvage was made only on the planner's own machines | It is made on berths too |
 
+**A loss that the fix brought.** A newcomer with no time still asked the other cells, and two such then moved their own cell an hour ahead. A model tester lost 57 of 100 sessions so (`test/faults/newcomers_bring_another_cells_time.py`).
+Cells that keep their own times now never ask each other. And they stop keeping them only once every cell is known to be near, by frames between nodes that are sure of their time.
+
 **Cost.** After a power loss, a cell with growth off also elects only once it has heard another.
 
 **What is left.** Between cells with different times only salvaged copies cross. Those have every write, but need `recover`, which moves that shard's lifetimes by the difference. No spare copy gives way to them, since such cells take no berths.

@@ -83,7 +83,7 @@ func (s CellSummary) Merge(other CellSummary) CellSummary {
 		s.Growth, s.GrowthSet, added = other.Growth, other.GrowthSet, true
 	}
 	if other.Open && !s.Open {
-		s.Open, added = true, true
+		s.Open, s.OwnTime, added = true, other.OwnTime, true
 	}
 	if fenced := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Fenced, other.Fenced)))); len(fenced) > len(s.Fenced) {
 		s.Fenced, added = fenced, true

@@ -145,7 +145,7 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	row.Growth, row.GrowthSet, row.Open = old.Growth, old.GrowthSet, row.Open || old.Open
 	growth, _ := c.atlas.Growth()
 	row.Apart = (growth.CellMachines > 0 || c.format() >= cluster.Format7) && slices.ContainsFunc(c.links, func(l link) bool { return l.apart >= apartAfter })
-	row.OwnTime = row.Open && !c.oneTime() && c.timesFar()
+	row.OwnTime = row.Open && !c.oneTime() && c.timesFar(row.Cell)
 	for _, m := range c.fencedInCell() {
 		row.Fenced = append(row.Fenced, m.ID)
 	}
@@ -322,17 +322,19 @@ func (c *cells) compareTime(cell cluster.CellID, h *wire.Header) {
 		if c.links[cell].apart++; h.Wall.Sub(c.time).Abs() < apartBy+c.roster.Stretch() {
 			c.links[cell].apart = 0
 		}
-		near := h.Wall.Sub(c.time).Abs() < nearBy
-		c.links[cell].near, c.links[cell].far = near, !near
+		if near := h.Wall.Sub(c.time).Abs() < nearBy; !h.Unsure && !c.out.Header.Unsure { // or it may be only a wall clock
+			c.links[cell].near, c.links[cell].far = near, !near
+		}
 	}
 }
 
-// timesFar reports whether the cells' running times are too far apart to be joined. Until one has answered, that goes by the atlas.
-func (c *cells) timesFar() bool {
-	if !slices.ContainsFunc(c.links, func(l link) bool { return l.near || l.far }) {
-		return slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.Apart || row.OwnTime })
-	}
-	return slices.ContainsFunc(c.links, func(l link) bool { return l.far })
+// timesFar reports whether some cell's running time may be too far from one's own to be joined. For a silent cell, that goes by the atlas.
+func (c *cells) timesFar(own cluster.CellID) bool {
+	parted := slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.Apart || row.OwnTime })
+	return slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool {
+		l := c.links[row.Cell]
+		return row.Cell != own && !l.near && (l.far || parted || !slices.Contains(c.silent, row.Cell))
+	})
 }
 
 // oneTime reports whether all cells keep the same running time.

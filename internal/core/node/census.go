@@ -162,9 +162,8 @@ func (c *census) ask() {
 // askOtherCells makes one running time of all cells', once one has been added. Shards then take their lifetimes from cell to cell.
 func (c *census) askOtherCells(ping *wire.Ping) {
 	var contacts []cluster.Contact
-	asks := c.cells.oneTime() || (c.cells.grown() && c.clock.Time() == 0)
 	for _, row := range c.cells.atlas {
-		if asks && row.Cell != c.Self().Cell {
+		if c.cells.oneTime() && row.Cell != c.Self().Cell {
 			contacts = append(contacts, row.Contacts...)
 		}
 	}
@@ -216,7 +215,7 @@ func (c *census) reckon() {
 	}
 	machines := max(c.roster.Clocks(c.allShardsServe())+len(c.cells.strangers()), cluster.ReplicationFactor)
 	// A cell has no time if all say so. Nor has it where a node that has heard none holds replicas, which a founding or a recovery made.
-	disputed := c.clock.Reckon(c.now, c.answers, machines, (len(c.answers)+1 >= machines && !c.cells.grown()) || !c.host.Empty())
+	disputed := c.clock.Reckon(c.now, c.answers, machines, (len(c.answers)+1 >= machines && !c.cells.oneTime()) || !c.host.Empty())
 	if c.fresh = false; !c.clock.Sure() {
 		return
 	}

@@ -92,6 +92,24 @@ func TestCellsWithDifferentTimesKeepEachOthersLastCopies(t *testing.T) {
 	}
 }
 
+// The cell that trails has asked for help. Its newcomers' wall clocks agree with the other's time.
+func TestNewcomersBringNoOtherCellsTime(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.partTimes(0)
+		doomed := s.inCell(0)[:4]
+		s.takeWithNotice(shortNotice, doomed...)
+		if s.pass(shortNotice + 10*time.Second); !s.grown() {
+			t.Fatal("the cell has not asked for help")
+		}
+		for _, m := range doomed {
+			s.spare(m)
+		}
+		if s.pass(time.Minute); len(s.inCell(0)) < 5 || s.trailing(0) < time.Minute {
+			fail("newcomers end lifetimes early", "the cell has %v", s.inCell(0))
+		}
+	})
+}
+
 func TestOpenBugCellsWithDifferentTimesDoNotKeepEachOthersShardsInService(t *testing.T) {
 	inFoundedCells(t, 6, func(s *stage) {
 		s.partTimes(0)
