@@ -77,3 +77,9 @@ func TestUnsentEventsMutant(t *testing.T) {
 	simulated("TestUnsubscribeWaitsForTheEventsOfConfirmedWrites", "of 20 events").
 		catch(t, edit{"core/replica/serve/outbox.go", "return unsent[0].Index", "return 0"})
 }
+
+func TestMessageOrderMutant(t *testing.T) {
+	t.Parallel()
+	simulated("TestAConnectionsMessagesKeepTheirOrderThroughAFailover", "came out of order").
+		catch(t, edit{"redis/pubsub/order.go", "r.caughtUp >= r.call ||", "r.caughtUp > 0 ||"})
+}

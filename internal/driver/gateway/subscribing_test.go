@@ -24,9 +24,18 @@ func (d distant) Submit(calls ...router.Call) {
 
 // withSlowSubscriptions has a second gateway, whose changes of subscriptions take a second at the exchanges that a function picks.
 func withSlowSubscriptions(t *testing.T, picks func(exchange uint64) bool, run func(t *testing.T, dial, dialSlow func() *peer)) {
-	far := distant{commandtest.NewCluster(4), func(call router.Call) time.Duration {
-		if strings.Contains(string(call.Body), "_listen") && picks(call.Tag) {
+	withSlowCalls(t, "_listen", func(exchange uint64) time.Duration {
+		if picks(exchange) {
 			return time.Second
+		}
+		return 0
+	}, run)
+}
+
+func withSlowCalls(t *testing.T, name string, delay func(tag uint64) time.Duration, run func(t *testing.T, dial, dialSlow func() *peer)) {
+	far := distant{commandtest.NewCluster(4), func(call router.Call) time.Duration {
+		if strings.Contains(string(call.Body), name) {
+			return delay(call.Tag)
 		}
 		return 0
 	}}

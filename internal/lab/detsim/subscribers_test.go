@@ -3,6 +3,8 @@ package detsim
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,6 +86,35 @@ func TestUnsubscribeWaitsForTheEventsOfConfirmedWrites(t *testing.T) {
 		release(false)
 		if s.await(time.Minute, func() bool { return heard >= 0 }); heard != 20 {
 			t.Errorf("it ended with %d of 20 events", heard)
+		}
+	})
+}
+
+func TestAConnectionsMessagesKeepTheirOrderThroughAFailover(t *testing.T) {
+	inIdleDepot(t, 8, func(s *depot) {
+		last, sent, publisher := 0, 0, s.newCaller(0)
+		s.subscribed("psubscribe room:?").pushed = func(v resp.Value) {
+			n, _ := strconv.Atoi(string(v.Items[3].Text))
+			if n <= last {
+				fail("a connection's messages came out of order", "%d after %d", n, last)
+			}
+			last, s.heard = n, s.heard+1
+		}
+		var publish func()
+		publish = func() {
+			commands := make([]string, 1+s.rand.IntN(8))
+			for i := range commands {
+				sent++
+				commands[i] = fmt.Sprint("publish room:", s.rand.IntN(20), " ", sent)
+			}
+			publisher.do(strings.Join(commands, ";"), func(resp.Value) { s.after(s.between(0, 20*time.Millisecond), publish) })
+		}
+		publish()
+		s.pass(2 * time.Second)
+		s.destroy(s.leader(0))
+		before := sent
+		if s.pass(5 * time.Second); last < before+100 {
+			t.Errorf("the last of %d messages to come was %d", sent, last)
 		}
 	})
 }

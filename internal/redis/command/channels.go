@@ -73,7 +73,7 @@ func publish(kind TopicKind) func(*request, Args) error {
 			return ErrTopicSize
 		}
 		e := openExchange(x, cluster.Hash(tag))
-		_ = x.integer(e.publish(Message{Kind: kind, Channel: args[1], Payload: args[2]}))
+		_ = x.integer(e.publish(Message{Kind: kind, Channel: args[1], Payload: args[2], Turn: lookup(args[0]).turnIn(args)}))
 		return e.commit()
 	}
 }

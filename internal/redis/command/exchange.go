@@ -80,14 +80,24 @@ type Message struct {
 	// Kind is Channel or ShardChannel.
 	Kind             TopicKind
 	Channel, Payload []byte
+	// Turn may be empty.
+	Turn Turn
 }
 
-func (m *Message) append(dst []byte) []byte {
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendUints(dst, m.Number, uint64(m.Kind)), m.Channel), m.Payload)
+func (m *Message) append(dst []byte, withTurn bool) []byte {
+	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendUints(dst, m.Number, uint64(m.Kind)), m.Channel), m.Payload)
+	if withTurn {
+		dst = codec.AppendBytes(dst, m.Turn)
+	}
+	return dst
 }
 
-func readMessage(r *codec.Reader) Message {
-	return Message{r.Uint(), TopicKind(r.Uint()), r.Bytes(), r.Bytes()}
+func readMessage(r *codec.Reader, withTurn bool) Message {
+	m := Message{r.Uint(), TopicKind(r.Uint()), r.Bytes(), r.Bytes(), nil}
+	if withTurn && r.More() {
+		m.Turn = r.Bytes()
+	}
+	return m
 }
 
 // logged is an element of a log.
@@ -99,7 +109,7 @@ type logged struct {
 
 func readLogged(element []byte) logged {
 	r := codec.NewReader(element)
-	return logged{cluster.Millis(r.Uint()), r.Bytes(), readMessage(&r)}
+	return logged{cluster.Millis(r.Uint()), r.Bytes(), readMessage(&r, true)}
 }
 
 // exchange is one that a command has opened. Its changes count once commit is called.
@@ -182,7 +192,7 @@ func (e *exchange) publish(m Message) (subscribers int64) {
 		if m.Number%trimEvery == 0 || e.log.bytes > MaxLogBytes {
 			e.trim(e.x.Now.Add(-MessageLife))
 		}
-		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), right)
+		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous), len(m.Turn) > 0), right)
 	}
 	subscribers, _, _ = e.count(to)
 	return subscribers

@@ -81,3 +81,18 @@ func TestWhatADeadGatewayHasLeftAtAnExchangeGoes(t *testing.T) {
 		t.Errorf("%d bytes are left", s.Bytes)
 	}
 }
+
+func TestOnlyAListenerThatAsksGetsAMessagesTurn(t *testing.T) {
+	s := newShard(t)
+	tuning, publish := s.listenTo(1, "a"), command.Words("publish", "a", "x")
+	var publisher command.Publisher
+	for range 2 {
+		s.Evaluate(s.now, true, command.Body(publisher.WithTurn(command.Lookup(publish[0]), publish, 7, 0)))
+	}
+	for _, tuning.Checked = range []bool{false, true} {
+		got := s.newsOf(false, tuning.HearBody()).Messages
+		if len(got) != 2 || string(got[1].Payload) != "x" || (len(got[1].Turn) > 0) != tuning.Checked {
+			t.Errorf("checked %t: got %v", tuning.Checked, got)
+		}
+	}
+}

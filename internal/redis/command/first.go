@@ -5,6 +5,8 @@ package command
 func First(body []byte) (db DB, args Args) {
 	if db, args = firstInDB(body); len(args) > 2 && Is(args[0], "_exec") {
 		args = firstIn(args[2])
+	} else if spec, err := Find(args); err == nil && spec.turnIn(args) != nil {
+		args = args[:len(args)-1]
 	}
 	return db, args
 }

@@ -24,7 +24,7 @@ type Tuning struct {
 	Listener Listener
 	// Heard is the number of the last message that it has.
 	Heard uint64
-	// Checked asks for the News' Serial and Dropped. It needs cluster.Format7.
+	// Checked asks for the News' Serial and Dropped, and each message's Turn. It needs cluster.Format7.
 	Checked bool
 	// Serial is that of the News after its last write, or zero if it relies on none.
 	Serial uint64
@@ -106,7 +106,7 @@ func (n *News) encode() []byte {
 		b = codec.AppendUints(b, uint64(at))
 	}
 	for i := range n.Messages {
-		b = n.Messages[i].append(b)
+		b = n.Messages[i].append(b, n.checked)
 	}
 	return b
 }
@@ -127,7 +127,7 @@ func ReadNews(reply []byte) (News, error) {
 		n.Refused = append(n.Refused, int(r.Uint()))
 	}
 	for r.More() {
-		n.Messages = append(n.Messages, readMessage(&r))
+		n.Messages = append(n.Messages, readMessage(&r, n.checked))
 	}
 	return n, r.Err()
 }
@@ -171,7 +171,7 @@ func hear(x *request, args Args) error {
 	return x.bulk(news.encode())
 }
 
-func (m *Message) size() int { return sliceBytes + len(m.Channel) + len(m.Payload) }
+func (m *Message) size() int { return sliceBytes + len(m.Channel) + len(m.Payload) + len(m.Turn) }
 
 // listen is "_listen".
 func listen(x *request, args Args) error {

@@ -112,7 +112,7 @@ func checkOnce(args Args) error {
 // wrappedKeys is Spec.KeysIn for a ONCE.
 func wrappedKeys(args Args) (keys Args, step int) {
 	if o, err := ParseOnce(args); err == nil && len(o.Command) > 0 {
-		if spec := Lookup(o.Command[0]); spec != nil && !spec.Has(Wraps) && fitsArity(o.Command, spec.Arity) {
+		if spec := Lookup(o.Command[0]); spec != nil && !spec.Has(Wraps) && spec.fits(o.Command) {
 			return spec.KeysIn(o.Command)
 		}
 	}

@@ -127,7 +127,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 
 // findForScript is Find, for a script.
 func findForScript(args Args, mayWrite bool, rights *Rights) (*Spec, error) {
-	spec, err := Find(args)
+	spec, err := FindAsSent(args)
 	switch {
 	case spec == nil:
 		return nil, Errorf("Unknown command called from script ('%.128s')", args[0])

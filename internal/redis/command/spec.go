@@ -163,7 +163,7 @@ func (s *Spec) check(args Args) error {
 		}
 		return Errorf("unknown command '%.128s', with args beginning with: %s", args[0], shown)
 	}
-	if !fitsArity(args, s.Arity) {
+	if !s.fits(args) {
 		return ArityError(s.Name)
 	}
 	if s.Has(internal) {
@@ -188,6 +188,9 @@ func (s *Spec) check(args Args) error {
 	}
 	return nil
 }
+
+// fits reports whether the command has the right number of words.
+func (s *Spec) fits(args Args) bool { return fitsArity(args, s.Arity) || s.turnIn(args) != nil }
 
 func fitsArity(args Args, arity int) bool {
 	return len(args) == arity || (arity <= 0 && len(args) >= -arity)

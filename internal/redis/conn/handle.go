@@ -33,7 +33,7 @@ var handlers = map[string]handler{
 var notQueued = []string{"exec", "discard", "quit", "reset"}
 
 func (c *session) handle(args command.Args) {
-	spec, err := command.Find(args)
+	spec, err := command.FindAsSent(args)
 	if c.changing() && (spec == nil || !slices.Contains(changers, spec.Name)) {
 		c.afterChanges(func() { c.handle(args) })
 		return
@@ -155,7 +155,7 @@ func (c *session) failedWrite(err error, args command.Args, whole bool) op {
 func (c *session) forward(spec *command.Spec, args command.Args) error {
 	var on tags
 	on.add(spec, args)
-	c.submit(op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}, args, nil)
+	c.submit(op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}, c.withTurn(spec, args), nil)
 	return nil
 }
 

@@ -40,6 +40,8 @@ type session struct {
 	tx      transaction
 	queued  hoard // by an open transaction
 	mailbox mailbox
+	// publisher numbers its messages.
+	publisher command.Publisher
 	// poppedLater means that its last pop of several keys found the first empty.
 	poppedLater bool
 

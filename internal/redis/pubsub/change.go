@@ -130,10 +130,6 @@ func (s *Subscriber) sortEarly(oldest *Change) {
 	s.early, s.oldest = nil, oldest
 	clear(s.earlyAt)
 	for _, l := range early {
-		if s.all[l.to.subscription] {
-			s.file(l)
-		} else {
-			s.release([]Letter{l})
-		}
+		s.fileIfWanted(l)
 	}
 }

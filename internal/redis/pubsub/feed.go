@@ -41,6 +41,8 @@ type feed struct {
 	// wrote means that its last call was a write.
 	wrote   bool
 	renewAt time.Duration
+
+	sorting
 }
 
 // topic is one that subscribers have at one exchange.
@@ -94,6 +96,7 @@ func (f *feed) join(m *member) {
 		t.lift = f.hub.options.Fence(f.Exchange)
 	}
 	m.topic, m.at = t, t.members.PushBack(m)
+	m.subscriber.members[f]++
 	m.become(joining)
 }
 
@@ -122,6 +125,9 @@ func (m *member) become(next stage) {
 	}
 	if next == gone {
 		t.members.Remove(m.at)
+		if s.members[t.feed]--; s.members[t.feed] == 0 {
+			delete(s.members, t.feed)
+		}
 		if len(t.moving) > 2*t.members.Len() { // or clients that come and go during an outage would pile up
 			t.moving = slices.DeleteFunc(t.moving, func(c change) bool { return c.stage != c.from })
 		}
@@ -158,7 +164,7 @@ func (f *feed) step() {
 	f.Checked = o.Format() >= cluster.Format7
 	mustWrite := len(f.changed) > 0 || (f.known && (len(f.topics) == 0 || o.Mono() >= f.renewAt))
 	switch {
-	case f.known && f.rung && (f.wrote || !mustWrite || len(f.saved) > 0):
+	case f.known && (f.rung || f.needed > f.caughtUp) && (f.wrote || !mustWrite || len(f.saved) > 0):
 		f.read()
 		return
 	case mustWrite:
@@ -195,7 +201,7 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 }
 
 func (f *feed) read() {
-	f.busy, f.wrote = true, false
+	f.busy, f.wrote, f.calls = true, false, f.calls+1
 	f.call(router.Call{Body: f.HearBody()}, func(reply []byte) bool {
 		news, err := command.ReadNews(reply)
 		if err == nil {
@@ -218,7 +224,7 @@ func (f *feed) write() {
 	}
 	stays, saved, began := len(f.topics) > 0, false, f.hub.options.Mono()
 	f.busy, f.wrote, f.known, f.changed = true, true, f.known && stays, fifo.Drop(f.changed, len(topics))
-	if !f.known {
+	if f.calls++; !f.known {
 		f.Serial = 0
 	}
 	f.call(router.Call{Write: true, Body: f.ListenBody(interests, stays)}, func(reply []byte) bool {
@@ -279,7 +285,10 @@ func (f *feed) take(news *command.News) {
 			clear(audiences)
 		}
 	}
-	f.rung = f.Heard != news.Latest
+	if f.rung = f.Heard != news.Latest; !f.rung {
+		f.caughtUp, f.lagging = f.calls, false
+	}
+	f.hub.passOn()
 }
 
 // cutOff is for a gap, which may have had messages for some members.
@@ -321,15 +330,19 @@ func (f *feed) settle() bool {
 func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 	heard.Channel, heard.Payload = bytes.Clone(heard.Channel), bytes.Clone(heard.Payload) // or one would pin its whole frame
 	m := &message{Message: heard}
+	m.publisher, _ = heard.Turn.Place()
+	m.Turn = nil
+	var letters []Letter
 	post := func(t *topic) {
 		if audiences[t] == nil {
 			audiences[t] = t.hearers()
 		}
+		letters = slices.Grow(letters, len(audiences[t]))
 		for _, to := range audiences[t] {
 			if s := to.subscriber; s.backlog > MaxBacklogBytes {
 				s.cutOff()
 			} else if to.stage.hears() {
-				s.post(to, m)
+				letters = append(letters, s.post(to, m))
 			}
 		}
 	}
@@ -341,5 +354,6 @@ func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 			post(t)
 		}
 	}
+	f.sort(heard.Turn, letters)
 	f.hub.shed()
 }

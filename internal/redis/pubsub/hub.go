@@ -1,6 +1,6 @@
 // Package pubsub is a gateway's side of publish and subscribe. A Hub listens at each exchange that has a topic of
 // one of its subscribers (feed.go), and puts the messages in their mailboxes (subscriber.go). A subscriber gets every
-// message of its topics once, in its exchange's order, or else it is cut off.
+// message of its topics once, in its exchange's order, or else it is cut off. Those of one publisher keep their order too (order.go).
 //
 // It does no I/O and starts no goroutine.
 package pubsub
@@ -48,10 +48,13 @@ type Hub struct {
 	woken []*Subscriber
 
 	rounds rounds
+	sorter
 }
 
 // New returns a Hub without subscribers.
-func New(o Options) *Hub { return &Hub{options: o, feeds: map[uint64]*feed{}} }
+func New(o Options) *Hub {
+	return &Hub{options: o, feeds: map[uint64]*feed{}, sorter: sorter{heardUpTo: map[uint64]uint64{}, heldOf: map[uint64][]*held{}}}
+}
 
 // Idle reports whether it has left every exchange.
 func (h *Hub) Idle() bool {

@@ -34,9 +34,14 @@ type Subscriber struct {
 	// awaitsRound means that it is among rounds.waiting.
 	awaitsRound bool
 
+	// members counts its own at each feed.
+	members map[*feed]int
+
 	mail []Letter
+	// held is the mail that waits for its turn.
+	held map[Letter]bool
 	// early is the mail of subscriptions that the client has not been told of yet, and all that has followed that from the same
-	// exchanges, which earlyAt has. Backlog is the bytes of both kinds of mail.
+	// exchanges or publishers, which earlyAt has. Backlog is the bytes of all kinds of mail.
 	early   []Letter
 	earlyAt map[uint64]bool
 	backlog int
@@ -64,7 +69,9 @@ func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(
 // message is one that some mailboxes have.
 type message struct {
 	command.Message
-	readers int
+	// publisher is that of its Turn, or zero.
+	publisher uint64
+	readers   int
 }
 
 func (m *message) bytes() int { return messageBytes + len(m.Channel) + len(m.Payload) }
@@ -78,7 +85,10 @@ type Letter struct {
 
 // NewSubscriber returns one without subscriptions. Wake is called, with no lock held, when it has mail, may Conclude a change, or is CutOff.
 func (h *Hub) NewSubscriber(wake func()) *Subscriber {
-	return &Subscriber{hub: h, wake: wake, subscriptions: map[command.Topic]*subscription{}, all: map[*subscription]bool{}, earlyAt: map[uint64]bool{}}
+	return &Subscriber{
+		hub: h, wake: wake, subscriptions: map[command.Topic]*subscription{}, all: map[*subscription]bool{},
+		members: map[*feed]int{}, held: map[Letter]bool{}, earlyAt: map[uint64]bool{},
+	}
 }
 
 func stepFeeds(subs []*subscription) {
@@ -167,6 +177,8 @@ func (s *Subscriber) empty() {
 	}
 	s.release(s.mail)
 	s.release(s.early)
+	s.release(slices.Collect(maps.Keys(s.held)))
+	clear(s.held)
 	if s.mail, s.early = nil, nil; s.awaitsRound {
 		s.awaitsRound, s.hub.rounds.waiting = false, slices.DeleteFunc(s.hub.rounds.waiting, func(other *Subscriber) bool { return other == s })
 	}
@@ -182,7 +194,8 @@ func (s *Subscriber) cutOff() {
 	s.hub.wake(s)
 }
 
-func (s *Subscriber) post(to *member, m *message) {
+// post counts a new letter, which must then be filed, held or released.
+func (s *Subscriber) post(to *member, m *message) Letter {
 	h := s.hub
 	if s.backlog == 0 {
 		s.place, h.behind = len(h.behind), append(h.behind, s)
@@ -192,14 +205,23 @@ func (s *Subscriber) post(to *member, m *message) {
 	}
 	h.unread, s.backlog = h.unread+letterBytes, s.backlog+m.bytes()
 	to.letters++
-	s.file(Letter{&to.Topic, m, to})
+	return Letter{&to.Topic, m, to}
+}
+
+// fileIfWanted is file for a letter whose subscription may have been dropped.
+func (s *Subscriber) fileIfWanted(l Letter) {
+	if s.all[l.to.subscription] {
+		s.file(l)
+	} else {
+		s.release([]Letter{l})
+	}
 }
 
 // file puts a letter with the mail or the early mail.
 func (s *Subscriber) file(l Letter) {
 	exchange, awaited := l.to.topic.feed.Exchange, s.oldest != nil && l.to.endedBy == s.oldest
-	if !l.to.confirmed || (s.earlyAt[exchange] && !awaited) {
-		s.early, s.earlyAt[exchange] = append(s.early, l), true
+	if !l.to.confirmed || ((s.earlyAt[exchange] || s.earlyAt[l.publisher]) && !awaited) {
+		s.early, s.earlyAt[l.publisher], s.earlyAt[exchange] = append(s.early, l), l.publisher != 0, true
 	} else if s.mail = append(s.mail, l); len(s.mail) == 1 {
 		s.hub.wake(s)
 	}

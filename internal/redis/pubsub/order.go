@@ -1,0 +1,183 @@
+package pubsub
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// One connection's messages are saved in the order sent, but their exchanges are heard at different moments. So a subscriber's
+// letter is held until the other exchanges that its command.Turn names, and at which that subscriber listens, have been read anew.
+// Any earlier message has then come, and those of one publisher go on by their numbers. Each exchange's order is kept too.
+
+// mostPublishers bounds those that are remembered. To forget one only costs reads.
+const mostPublishers = 1 << 14
+
+// sorter is a Hub's part in that.
+type sorter struct {
+	// heardUpTo has, for a publisher, a number up to which none of its messages is still to come.
+	heardUpTo map[uint64]uint64
+	// heldOf has each publisher's held messages, in order.
+	heldOf map[uint64][]*held
+	// holding are the feeds with held messages, and prompted those that must take a step.
+	holding, prompted []*feed
+	ticking           bool
+}
+
+// sorting is a feed's part.
+type sorting struct {
+	held []*held
+	// calls counts its reads and writes. CaughtUp is the last that left nothing to hear, and needed the last that is awaited.
+	calls, caughtUp, needed uint64
+	// lagging means that nothing waits for it until it answers again.
+	lagging bool
+}
+
+// held is a message, some of whose letters wait.
+type held struct {
+	// number is zero if it has no Turn.
+	publisher, number uint64
+	letters           []Letter
+	since             time.Duration
+	awaited           []reading
+	// partial means that an earlier message may be at an exchange which is not awaited.
+	partial bool
+}
+
+// reading is a feed's call, by its number.
+type reading struct {
+	*feed
+	call uint64
+}
+
+func (r reading) done() bool { return r.caughtUp >= r.call || r.hub.feeds[r.Exchange] != r.feed }
+
+// sort files a message's letters, or holds them.
+func (f *feed) sort(turn command.Turn, letters []Letter) {
+	h, m := f.hub, held{}
+	m.publisher, m.number = turn.Place()
+	heard := h.heardUpTo[m.publisher]
+	for exchange, number := range turn.Earlier {
+		if number <= heard {
+			break
+		} else if other := h.feeds[exchange]; other != nil {
+			m.await(other, letters)
+		}
+	}
+	if len(m.awaited) == 0 {
+		h.noteHeard(&m)
+	}
+	for _, l := range letters {
+		if s := l.to.subscriber; s.all[l.to.subscription] && (len(s.held) > 0 || slices.ContainsFunc(m.awaited, func(r reading) bool { return s.listensAt(r.feed) })) {
+			s.held[l], m.letters = true, append(m.letters, l)
+		} else {
+			s.fileIfWanted(l)
+		}
+	}
+	if len(m.letters) > 0 {
+		f.hold(m)
+	}
+}
+
+// listensAt is for another feed than that of a letter which it has.
+func (s *Subscriber) listensAt(f *feed) bool { return len(s.members) > 1 && s.members[f] > 0 }
+
+// await has a feed read anew, if it serves the subscriber of any of some letters.
+func (m *held) await(f *feed, letters []Letter) {
+	if f.lagging || !slices.ContainsFunc(letters, func(l Letter) bool { return l.to.subscriber.listensAt(f) }) {
+		m.partial = true
+		return
+	}
+	if f.needed <= f.calls {
+		f.needed, f.hub.prompted = f.calls+1, append(f.hub.prompted, f)
+	}
+	m.awaited = append(m.awaited, reading{f, f.needed})
+}
+
+func (f *feed) hold(m held) {
+	h := f.hub
+	if m.since, f.held = h.options.Mono(), append(f.held, &m); len(f.held) == 1 {
+		h.holding = append(h.holding, f)
+	}
+	if others := h.heldOf[m.publisher]; m.number != 0 {
+		at, _ := slices.BinarySearchFunc(others, m.number, func(other *held, number uint64) int { return cmp.Compare(other.number, number) })
+		h.heldOf[m.publisher] = slices.Insert(others, at, &m)
+	}
+}
+
+// noteHeard is for a message that awaits no exchange.
+func (h *Hub) noteHeard(m *held) {
+	if len(h.heardUpTo) >= mostPublishers {
+		clear(h.heardUpTo)
+	}
+	if !m.partial && m.number > h.heardUpTo[m.publisher] {
+		h.heardUpTo[m.publisher] = m.number
+	}
+}
+
+// passOn files the held letters whose turn has come, and starts the reads that the others wait for.
+func (h *Hub) passOn() {
+	for len(h.prompted) > 0 {
+		shift(&h.prompted).step()
+	}
+	for moved := len(h.holding) > 0; moved; {
+		now := h.options.Mono()
+		moved = false
+		for _, f := range h.holding {
+			for len(f.held) > 0 && h.isDue(f.held[0], now) {
+				h.letGo(shift(&f.held))
+				moved = true
+			}
+		}
+	}
+	if h.holding = slices.DeleteFunc(h.holding, func(f *feed) bool { return len(f.held) == 0 }); len(h.holding) > 0 && !h.ticking {
+		h.ticking = true
+		h.later(rest, func() {
+			h.ticking = false
+			h.passOn()
+		})
+	}
+}
+
+// isDue is for the first message that a feed holds. A write that was given up can be saved out of turn, so no wait is for ever.
+func (h *Hub) isDue(m *held, now time.Duration) bool {
+	if m.number == 0 {
+		return true
+	} else if h.heardUpTo[m.publisher] >= m.number-1 {
+		m.awaited, m.partial = nil, false
+	}
+	for ; len(m.awaited) > 0; m.awaited = m.awaited[1:] {
+		if r := m.awaited[0]; !r.done() {
+			if !r.lagging && now-m.since < command.OrderPatience {
+				return false
+			}
+			r.lagging, m.partial = true, true
+		}
+	}
+	h.noteHeard(m)
+	return h.heldOf[m.publisher][0] == m || now-m.since >= 2*command.OrderPatience
+}
+
+func (h *Hub) letGo(m *held) {
+	if others := h.heldOf[m.publisher]; m.number != 0 {
+		copy(others[1:], others[:slices.Index(others, m)])
+		shift(&others)
+		if h.heldOf[m.publisher] = others; len(others) == 0 {
+			delete(h.heldOf, m.publisher)
+		}
+	}
+	for _, l := range m.letters {
+		if s := l.to.subscriber; s.held[l] {
+			delete(s.held, l)
+			s.fileIfWanted(l)
+		}
+	}
+}
+
+func shift[T any](queue *[]*T) (first *T) {
+	first, (*queue)[0] = (*queue)[0], nil
+	*queue = (*queue)[1:]
+	return first
+}
