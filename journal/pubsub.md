@@ -46,5 +46,5 @@ a `PUBLISH` before the renewals, find nobody, store nothing, and leave no sign o
 
 ## What is left
 
-Channels of different exchanges can overtake each other, where one Redis has a single order. A gateway with many shard channels renews each with a write of its own.
+Channels of different exchanges can overtake each other, but for [one connection's messages](bugs/socket-io-loses-order.md), where one Redis has a single order. A gateway with many shard channels renews each with a write of its own.
 [Performance](../docs/performance.md#queues) has the rates.

@@ -6,6 +6,9 @@
 
 **Cause.** A plain channel's exchange is one of 64, and a shard channel's is at its tag. [socket.io](socket-io-loses-order.md) meets the same lack of order between exchanges.
 
-**Fix.** Not tried.
+**Fix.** One connection's messages now keep their order, by socket.io's fix. That mends the tester's case.
 
-**Test.** `publish_and_spublish_swap.py`.
+**Still open.** Messages of two connections, or of a script or `MULTI`, have no common numbers. On paper, a shard channel could live at its tag's plain exchange, but `SPUBLISH` would then cross tags, and gateways of 0.8 would listen in the wrong place.
+The times in the two logs are from two leaders' clocks, so they cannot say which came first.
+
+**Test.** `publish_and_spublish_swap.py` holds. `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections` is expected to fail.

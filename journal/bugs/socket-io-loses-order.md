@@ -1,4 +1,4 @@
-# socket.io loses and swaps events (open)
+# socket.io loses and swaps events
 
 **Found by** a model tester, on real processes of `92107043`.
 
@@ -6,7 +6,20 @@
 
 **Cause.** The adapter relies on the order of messages on several channels, which lie at different exchanges.
 
-**Fix.** None was built. Two messages of one train are saved at the same moment, and nothing stored says which was first. Each would have to name its publisher's earlier ones, and a subscriber's gateway would hold it back
-until their exchanges had answered. So one stalled shard would hold up every channel. With the adapter's `key` set to `{socket.io}`, one run lost and swapped none.
+**Fix.** From format 7 a gateway gives each plain `PUBLISH` or `SPUBLISH` a *turn*: its connection, its number, and the last number at each other exchange that the connection has used within 3 s (`command/turns.go`).
+A subscriber's gateway holds the message until it has read those exchanges anew, or has heard the number before it (`pubsub/order.go`). A subscriber that listens at none of them does not wait.
+A gateway of 0.8 is sent no turns and makes none, so its clients have the old order.
 
-**Test.** `socket_io_loses_order.py`.
+**What else was tried.** On paper, naming only the previous message. The chain breaks at any message that the gateway does not get. And waiting without a limit, by which one shard that is away would hold up every channel.
+The first build lost a command's exchange inside `ONCE`, in which socket.io's messages travel, so none of them came. The real library showed that.
+
+**Cost.** A message grows by about 12 bytes, 2 or 3 more for each exchange that it names, and 11 for a shard channel's. One after a gap costs a read of each named exchange at which its subscriber listens.
+An exchange that is away holds up such messages once, for 3 s. Two runs each on a busy machine, with one publisher and a subscriber of a pattern:
+
+| | Before | After |
+|---|--:|--:|
+| Messages a second on one channel | 10,300 and 9,900 | 6,100 and 8,200 |
+| On 200 channels | 18,300 and 13,300 | 10,900 and 14,600 |
+| Median time to the subscriber, with a gap before each | 5.9 and 5.0 ms | 6.1 and 6.9 ms |
+
+**Test.** `TestSocketIOsMessagesComeInOrder` and the others of its file, `TestAConnectionsMessagesKeepTheirOrderThroughAFailover`, `socket_io_loses_order.py` and `message_order_with_old_gateway.py`.
