@@ -40,14 +40,19 @@ async def play(url, others_end):
     return 600 - len(got)
 
 
+def start_valkey():
+    client = lib.Client(lib.free_port())
+    valkey = subprocess.Popen(["valkey-server", "--bind", "127.0.0.1", "--port", str(client.port), "--save", ""], stdout=subprocess.DEVNULL, cwd=lib._root)
+    valkey.ends_by = signal.SIGKILL
+    lib._processes.append(valkey)
+    client.insist("PING")
+    return client
+
+
 def story():
     lib._environment["GOMAXPROCS"] = "2"
     if (mode := os.environ.get("CONTROL")) == "valkey":
-        client = lib.Client(lib.free_port())
-        valkey = subprocess.Popen(["valkey-server", "--bind", "127.0.0.1", "--port", str(client.port), "--save", ""], stdout=subprocess.DEVNULL, cwd=lib._root)
-        valkey.ends_by = signal.SIGKILL
-        lib._processes.append(valkey)
-        client.insist("PING")
+        client = start_valkey()
     else:
         _, client = lib.small_cluster(16)
     lost = asyncio.new_event_loop().run_until_complete(play(f"redis://127.0.0.1:{client.port}", mode != "1"))
@@ -55,4 +60,5 @@ def story():
     return f"{lost} of 600 messages never came"
 
 
-lib.check(story)
+if __name__ == "__main__":
+    lib.check(story)

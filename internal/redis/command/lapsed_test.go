@@ -63,3 +63,18 @@ func TestExpiredFieldsDoNotFillAHash(t *testing.T) {
 		t.Errorf("%d bytes are left, and %d are counted", s.storedBytes(), s.Bytes)
 	}
 }
+
+func TestExpiredFieldsTakeNoReadPastTheLimitOnWork(t *testing.T) {
+	t.Parallel()
+	s := newShard(t)
+	for i := range 26 {
+		s.do(repeat("hsetex h px 10 fields 20000", "old# v", 20_000, 20_000*i, 1)...)
+	}
+	s.do(repeat("hsetex h px 5000 fields 300", "new# v", 300, 0, 1)...)
+	s.do(repeat("hset h", "lasting# v", 300, 0, 1)...)
+	s.now = s.now.Add(time.Second)
+	s.expect("600", "eval", "return #redis.call('hkeys', KEYS[1])", "1", "h")
+	s.expect("1", "copy", "h", "copy")
+	s.expect("600", "hlen", "copy")
+	s.expect("*[-2 4000 -1]", "hpttl", "copy", "fields", "3", "old0", "new299", "lasting7")
+}

@@ -92,9 +92,12 @@ func (c *collection) named() part {
 
 // scan visits all the members, with a hash's values or a sorted set's scores.
 func (c *collection) scan(visit visitor) {
-	if c.hasDetached() || c.mostlyLapsed() {
+	switch {
+	case c.hasDetached() || c.mostlyLapsed():
 		c.scanRanks(0, c.len(), visit)
-	} else {
+	case c.rows[valuePart] > 0 && c.rows[scorePart] > 0 && c.lapsed > c.len():
+		c.scanPastLapsed(visit)
+	default:
 		c.scanBetween(0, positions, visit, nil)
 	}
 }
