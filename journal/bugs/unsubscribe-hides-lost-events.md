@@ -9,6 +9,7 @@
 **Fix.** Before it leaves a topic that may have events, the gateway asks every shard until that has sent the events which it had (`pubsub/outboxes.go`). Subscribers that wait together share the round. It needs format 7.
 
 **What else was tried.** On paper, skipping the round while events are switched off. Some may still be unsent then.
+At first that wait was no part of a later write's hold, and a model tester saw such writes land 20 s late. Every wait of a subscriber now goes through `awaitShards`, and they add up (`TestAWriteBehindAWaitForEventsHasOneHold`).
 
 **Cost.** Such an `UNSUBSCRIBE`, or `PUNSUBSCRIBE *`, reads every shard, and waits while one is away. The connection's later commands wait behind it, and its messages go on.
 

@@ -38,3 +38,22 @@ func TestAWriteBehindABlockedPopEndsWithItsClient(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteBehindAWaitForEventsHasOneHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		s.ask("psubscribe *")
+		w.stall(20 * time.Second)
+		if got := s.ask("punsubscribe *", "set k old", "set other old"); !strings.HasPrefix(got, "-NOTAPPLIED") || s.ask("exists k other") != "0" {
+			t.Errorf("it got %s", got)
+		}
+		s.ask("psubscribe *")
+		w.stall(20 * time.Second)
+		s.ask("punsubscribe")
+		if got := s.ask("set k new"); got != "+OK" {
+			t.Errorf("a write after the confirmation got %s", got)
+		}
+		w.finish()
+	})
+}

@@ -33,6 +33,8 @@ type mailbox struct {
 	lookAt time.Duration
 	// changes are unanswered, oldest first.
 	changes []change
+	// stalled sums the long waits since the command in hand came, and the last of them ended at stalledUntil.
+	stalled, stalledUntil time.Duration
 }
 
 // change is a command that changes subscriptions, and the memory that is counted for it.
@@ -114,13 +116,7 @@ func (c *session) removeTopics(topics []command.Topic, args command.Args) {
 		c.track(m.Unsubscribe(topics), args)
 		return
 	}
-	c.await(func() bool { return c.pipe.dismissed() || m.EventsSent(came) }, func() {
-		if c.began = c.pipe.now; c.pipe.dismissed() {
-			c.quitting = true
-		} else {
-			c.track(m.Unsubscribe(topics), args)
-		}
-	})
+	c.awaitShards(func() bool { return m.EventsSent(came) }, func() { c.track(m.Unsubscribe(topics), args) })
 }
 
 // withMailbox goes on once the earlier commands are answered, but for changes of subscriptions.
@@ -134,19 +130,27 @@ func (c *session) withMailbox(then func(*mailbox)) {
 // changing reports whether a change of subscriptions is unanswered. Only another may then begin.
 func (c *session) changing() bool { return len(c.mailbox.changes) > 0 }
 
-// afterChanges goes on once the changes of subscriptions are answered, unless the connection ends first. That wait is part of a write's hold.
+// afterChanges goes on once the changes of subscriptions are answered.
 func (c *session) afterChanges(then func()) {
-	c.await(func() bool { return !c.changing() || c.pipe.dismissed() }, func() {
-		if waited := c.pipe.now - c.began; waited > c.shared.WriteHold {
-			c.began = c.pipe.now
-			c.pipe.bans.addStale()
-		} else if waited >= stallTime {
-			c.pipe.haste.stall = c.pipe.now
+	c.awaitShards(func() bool { return !c.changing() }, then)
+}
+
+// awaitShards is for every wait of a subscriber. It has no limit, unless the connection ends, and is part of the hold of the writes behind it.
+func (c *session) awaitShards(ready func() bool, then func()) {
+	since := max(c.began, c.mailbox.stalledUntil)
+	c.await(func() bool { return c.pipe.dismissed() || ready() }, func() {
+		if p, m := c.pipe, &c.mailbox; p.now-since >= min(stallTime, c.shared.WriteHold) {
+			if m.stalled, m.stalledUntil = min(m.stalled+p.now-since, p.now-c.came), p.now; m.stalled > c.shared.WriteHold {
+				c.began = p.now
+				p.bans.addStale()
+			} else {
+				p.haste.stall = p.now
+			}
 		}
-		if c.changing() {
-			c.quitting = true
-		} else {
+		if ready() {
 			then()
+		} else {
+			c.quitting = true
 		}
 	})
 }
