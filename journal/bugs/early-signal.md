@@ -1,4 +1,4 @@
-# A signal just after a start killed the process, or was lost
+# A signal just after a start killed the process, or was lost (open)
 
 **Found by** a model-made review of public incident reports.
 
@@ -8,9 +8,10 @@
 
 **Fix.** `driver/signals` imports almost nothing, so it is initialized early, and catches them. The units restart a process that `SIGHUP` has ended.
 
-**What else was tried.** Nothing. `Type=notify` would hold back a reload, but not a restart.
+**What else was tried.** If the parent blocks `SIGUSR1`, it waits until the node catches it: all 30 nodes then ended, against 18 without. The program cannot do that for itself. The unit would need `env --block-signal`, and would not start on a system whose `env` lacks that.
+`Type=notify` would hold back a reload, but not a restart.
 
 **What is left.** Go's runtime starts before any package. On a machine with a load of 70, `SIGHUP` still killed up to 2 ms after the start, and `SIGUSR1` was lost up to 6 ms after it.
 Under systemd the first costs a second, and the second waits out `TimeoutStopSec`. Neither loses data.
 
-**Test.** `test/faults/early_signal.py`.
+**Test.** `test/faults/early_signal.py`. `first_instant_signal.py` shows what is left, and is expected to fail.

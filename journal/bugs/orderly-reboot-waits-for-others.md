@@ -10,6 +10,8 @@
 
 **What was tried.** On paper, not waiting for another cell. The nodes see just what they would on images of that stop, after their shards have moved there. The simulation shows stale reads for that, with the plant "witnesses on old disks are enough".
 
+The simulation can draw the like after a power loss. In one seed an added cell lost 7 of 9 machines before it, and no shard of the first cell elected. Its judge does not allow for that wait, so such a seed fails.
+
 **Cost.** The shards wait for the absent machines, or for `recover`.
 
 **Test.** `test/faults/orderly_reboot_waits_for_others.py`, which is expected to fail.

@@ -25,4 +25,4 @@ and the second has only one old disk. Nor can it refuse to park: until its own s
 **Cost.** A shard still parks on the last machine if that gets its signal only after the others have under 3 s left.
 
 **Test.** The story `parking_with_nowhere_to_go`. The longer wait for the stop record has no test.
-`test/faults/shutdown_far_apart.py` shows what is left, and is expected to fail.
+`test/faults/shutdown_far_apart.py` shows what is left, and is expected to fail. So is `half_upgraded_shutdown.py`: beside nodes of 0.7 no copy can be salvaged, so shards must still park. Beside nodes of 0.8 it passed in two runs of two.
