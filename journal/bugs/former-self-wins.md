@@ -6,7 +6,7 @@
 
 **Cause.** Two histories were compared by their configurations' versions alone, and nothing spoke against a child that only the revived shard had made.
 
-**Fix.** A configuration lists its last four [revivals](../../docs/replication.md#when-too-few-are-admitted), and `cluster.History` compares by those. Planners, gateways, removal notices, answers to a starting node, strays and snapshots all use it.
+**Fix.** A configuration lists its last eight [revivals](../../docs/replication.md#when-too-few-are-admitted), and `cluster.History` compares by those. Planners, gateways, removal notices, answers to a starting node, strays and snapshots all use it.
 A planner's verdict spreads with the atlas, and each node deletes the former self and its children. Planners then begin afresh, and a gateway that had gone by the former self forgets its splits.
 
 **What else was weighed.**

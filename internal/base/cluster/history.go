@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxRevivals is how many a configuration keeps.
-	MaxRevivals = 4
+	MaxRevivals = 8
 	// maxVerdicts is how many a row of the atlas keeps.
 	maxVerdicts = 1024
 )
@@ -24,6 +24,8 @@ type Revival struct {
 	From uint64 `json:"from"`
 	// At is the date. It rises within one history.
 	At Millis `json:"at"`
+	// First means that there was none before, not even under a release that listed none.
+	First bool `json:"first"`
 }
 
 // compare puts that of a former self first: it is from the earlier version, or else the second start from the same.
@@ -37,27 +39,28 @@ type History struct {
 	Version  uint64
 	Revivals []Revival
 	Recovery ReplicaID
+	Depth    Depth
 }
 
 // History returns the configuration's.
 func (c *Config) History() History {
-	return History{Version: c.Version, Revivals: c.Revivals, Recovery: c.Recovery()}
+	return History{Version: c.Version, Revivals: c.Revivals, Recovery: c.Recovery(), Depth: c.Depth}
 }
 
-// Revive adds a revival to a configuration that is about to be proposed.
-func (c *Config) Revive(shard ShardID, date Millis) {
+// Revive adds a revival to a configuration that is about to be proposed. Native is as in CellSummary.
+func (c *Config) Revive(shard ShardID, date Millis, native bool) {
 	kept := c.Revivals[max(len(c.Revivals)+1-MaxRevivals, 0):]
 	if len(kept) > 0 {
 		date = max(date, kept[len(kept)-1].At+1)
 	}
-	c.Revivals = append(slices.Clip(kept), Revival{Shard: shard, From: c.Version - 1, At: date})
+	c.Revivals = append(slices.Clip(kept), Revival{Shard: shard, From: c.Version - 1, At: date, First: native && len(kept) == 0})
 }
 
-// StraysFrom reports whether this is a former self of another history of some of the same hashes, and by which revival.
+// StraysFrom reports whether this is proved to be a former self of another history of some of the same hashes, and by which revival.
 // It never holds between two stages of one history, nor across a recovery, where only an operator can choose.
 func (h History) StraysFrom(other History) (Revival, bool) {
 	own, strays := h.unknownTo(other)
-	if !strays || h.Recovery != other.Recovery || RecoveryBetween(min(h.Version, other.Version), max(h.Version, other.Version)) {
+	if !strays || h.recoveredApart(other) || !h.tracesBackWith(other) {
 		return own, false
 	}
 	others, both := other.unknownTo(h)
@@ -68,6 +71,25 @@ func (h History) StraysFrom(other History) (Revival, bool) {
 func (h History) Yields(to History) bool {
 	_, strays := h.StraysFrom(to)
 	return strays
+}
+
+// Disputes reports whether two histories have parted, and nothing proves which is the former self.
+func (h History) Disputes(other History) bool {
+	parts := func(a, b History) bool {
+		_, unknown := a.unknownTo(b)
+		return unknown || (a.Depth > b.Depth && a.Version <= b.Version && a.Version != 0)
+	}
+	return (parts(h, other) || parts(other, h)) && !h.recoveredApart(other) && !h.Yields(other) && !other.Yields(h)
+}
+
+func (h History) recoveredApart(other History) bool {
+	return h.Recovery != other.Recovery || RecoveryBetween(min(h.Version, other.Version), max(h.Version, other.Version))
+}
+
+// tracesBackWith reports whether both list every revival since some time at which they were one.
+func (h History) tracesBackWith(other History) bool {
+	whole := func(list []Revival) bool { return len(list) == 0 || list[0].First }
+	return (whole(h.Revivals) && whole(other.Revivals)) || slices.ContainsFunc(h.Revivals, func(r Revival) bool { return slices.Contains(other.Revivals, r) })
 }
 
 // unknownTo returns the first revival that another history has passed by.

@@ -9,7 +9,7 @@ import (
 func goOn(c Config, changes ...Millis) (stages []Config) {
 	for _, date := range changes {
 		if c = c.Next(); date != 0 {
-			c.Revive(0, date)
+			c.Revive(0, date, true)
 		}
 		stages = append(stages, c)
 	}
@@ -25,7 +25,7 @@ func TestNoStageOfOneHistoryStraysFromAnotherWhateverTheClocks(t *testing.T) {
 	stages := goOn(Config{Version: 1}, changes...)
 	for _, a := range stages {
 		for _, b := range stages {
-			if a.History().Yields(b.History()) {
+			if a.History().Yields(b.History()) || a.History().Disputes(b.History()) {
 				t.Fatalf("%+v yields to %+v", a.History(), b.History())
 			}
 		}
@@ -49,6 +49,18 @@ func TestAFormerSelfYieldsHoweverFarItHasCome(t *testing.T) {
 					t.Errorf("%s: it yields across a recovery", name)
 				}
 			}
+		}
+	}
+}
+
+func TestHistoriesThatPartedUnlistedAreOnlyDisputed(t *testing.T) {
+	upgraded := Config{Version: 8}
+	upgraded.Revive(0, 10, false)
+	often := goOn(Config{Version: 20}, 61, 62, 63, 64, 65, 66, 67, 68, 69)[MaxRevivals]
+	split := goOn(Config{Version: 7, Depth: 1}, 50)[0]
+	for name, pair := range map[string][2]Config{"under an earlier release": {upgraded, {Version: 12}}, "too many revivals ago": {often, split}} {
+		if a, b := pair[0].History(), pair[1].History(); a.Yields(b) || b.Yields(a) || !a.Disputes(b) || !b.Disputes(a) {
+			t.Errorf("%s: %+v and %+v are judged", name, a, b)
 		}
 	}
 }

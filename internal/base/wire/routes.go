@@ -107,12 +107,12 @@ func RouteOf(shard cluster.ShardID, c *cluster.Config, term uint64, voters []clu
 
 // History returns that of the route's configuration.
 func (route *Route) History() cluster.History {
-	return cluster.History{Version: route.Epoch, Revivals: route.Revivals, Recovery: route.Recovery}
+	return cluster.History{Version: route.Epoch, Revivals: route.Revivals, Recovery: route.Recovery, Depth: route.Depth}
 }
 
 func encodeRevivals(list []cluster.Revival) (b []byte) {
 	for _, r := range list {
-		b = codec.AppendUints(b, uint64(r.Shard), r.From, uint64(r.At))
+		b = codec.AppendUints(b, uint64(r.Shard), r.From, uint64(r.At), codec.Flag(r.First))
 	}
 	return b
 }
@@ -121,7 +121,7 @@ func encodeRevivals(list []cluster.Revival) (b []byte) {
 func decodeRevivals(b []byte, outer *codec.Reader) (list []cluster.Revival) {
 	r := codec.NewReader(b)
 	for r.More() {
-		list = append(list, cluster.Revival{Shard: cluster.ShardID(r.Uint()), From: r.Uint(), At: cluster.Millis(r.Uint())})
+		list = append(list, cluster.Revival{Shard: cluster.ShardID(r.Uint()), From: r.Uint(), At: cluster.Millis(r.Uint()), First: r.Bool()})
 	}
 	if r.Err() != nil {
 		outer.Fail()

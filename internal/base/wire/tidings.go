@@ -48,7 +48,7 @@ type Tidings struct {
 // HistoryOf returns that of one of the Held.
 func (t *Tidings) HistoryOf(held Holding) cluster.History {
 	h := t.Histories[held.Shard]
-	h.Version = held.Version
+	h.Version, h.Depth = held.Version, held.Depth
 	return h
 }
 

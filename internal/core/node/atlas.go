@@ -56,6 +56,8 @@ type cells struct {
 	unanswered int
 	// fenced has the cell of each machine that the atlas fences.
 	fenced map[cluster.NodeID]cluster.CellID
+	// founders returns those of this cell, if this node was among them.
+	founders func() []cluster.Machine
 	// disproved has the atlas's verdicts, and heeded counts those that the node has acted on.
 	disproved cluster.Disproved
 	heeded    int
@@ -81,7 +83,7 @@ type link struct {
 // exchange begins a round, when next has come. The planner is nil unless it is this node's.
 func (c *cells) exchange(p *planner.Planner, plannerID cluster.NodeID) {
 	c.next = c.now.Mono.Truncate(atlasInterval) + atlasInterval
-	c.host.Format = c.format()
+	c.host.Format, c.host.Native = c.format(), c.native()
 	switch {
 	case p == nil:
 		c.links = nil
@@ -153,6 +155,8 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	urgent := !slices.Equal(row.Brief().Contacts, old.Brief().Contacts) || len(row.Fenced) > len(old.Fenced) ||
 		row.Leaderless != old.Leaderless || row.Readable != old.Readable || row.Required != old.Required || row.ShortOfPools() != old.ShortOfPools() ||
 		(len(row.Pools) == 0) != (len(old.Pools) == 0)
+	row.Native = old.Native || (c.native() && c.format() >= cluster.Format7)
+	urgent = urgent || row.Native != old.Native
 	// Seeds go by the rows to tell whether a cell is full.
 	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.OwnTime != old.OwnTime || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
 	row.Unmet = c.unmet(row.Contacts, &old)

@@ -71,7 +71,7 @@ func TestAFormerSelfRemovesNoReplicaOfItsShard(t *testing.T) {
 	w, mail := newTown(t), &shardMail{}
 	shard := cluster.Config{Version: 10, NextID: 8, Members: []cluster.Member{{ID: 6, Node: 6, Pool: "6", Role: cluster.Voter}, {ID: 7, Node: 1, Pool: "1"}}}
 	former := cluster.NewConfig(citizens(1, 5))
-	former.Version, former.NextID, former.Revivals = 20, 9, []cluster.Revival{{From: 1, At: 1}}
+	former.Version, former.NextID, former.Revivals = 20, 9, []cluster.Revival{{From: 1, At: 1, First: true}}
 	live, revived := w.startVoter(w, citizens(6, 6), shard), w.startVoter(mail, citizens(1, 5), former)
 	if revived.host.KnowsRemoved(live.host.DoubtfulReplicas()[0]) || !live.host.KnowsRemoved(revived.host.DoubtfulReplicas()[0]) {
 		t.Error("a starting node is told the wrong thing")

@@ -31,12 +31,18 @@ func (c *cells) publish(revivals []cluster.Revival) {
 	}
 }
 
+// native is cluster.CellSummary.Native.
+func (c *cells) native() bool {
+	earlier := func(m cluster.Machine) bool { return m.Formats.Newest < cluster.Format7 }
+	return slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.Native }) || (c.founders() != nil && !slices.ContainsFunc(c.founders(), earlier))
+}
+
 func (c *cells) hasNewVerdicts(row cluster.CellSummary) bool {
 	return slices.ContainsFunc(row.Verdicts, func(v cluster.Verdict) bool { return !c.disproved[v.Revival] })
 }
 
 // heedVerdicts deletes what they disprove, when there are new ones and with each round of the atlas, since a copy may have been on its way.
-// A planner then begins afresh: it may expect children that only a former self has had.
+// A planner then begins afresh, as after a dispute: it may expect children that only a former self has had.
 func (n *Node) heedVerdicts() {
 	c := &n.cells
 	if p := n.planning.planner; p != nil {
@@ -46,7 +52,7 @@ func (n *Node) heedVerdicts() {
 	if c.heeded = len(c.disproved); news || (c.heeded > 0 && n.now.Mono >= c.next) {
 		replica.DropFormerSelves(n.host, c.disproved)
 	}
-	if news {
+	if p := n.planning.planner; news || (p != nil && planner.DisputeEnded(p)) {
 		n.planning.planner = nil
 		n.followPlanner()
 	}

@@ -151,10 +151,10 @@ func (p *Planner) whyKept(s *shard) string {
 
 func (p *Planner) whyForked(s *shard) string {
 	if p.now < s.formerUntil {
-		return "it has two histories, since old disks revived it while other machines had later copies: stop the machines of the one that you give up"
+		return "it has two histories, since old disks revived it while it went on among other machines: stop the machines of the one that you give up"
 	}
 	if p.now < s.rivalAbroadUntil {
-		return "it has two histories, since `recover` rebuilt it while it lived on in another cell: stop the machines of the one that you give up"
+		return "it has two histories, since `recover` rebuilt it, or old disks revived it, while it lived on in another cell: stop the machines of the one that you give up"
 	}
 	if s.rival == nil {
 		return "it has two histories, since " + p.whyKept(s)

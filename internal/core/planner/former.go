@@ -50,7 +50,7 @@ func (n *neighbours) denounceFormerSelves() {
 	for _, f := range n.former {
 		for _, member := range f.config.Members {
 			if on := machines[member.Node]; on != nil && !on.silent() {
-				n.noteStray(on, wire.Stray{Shard: f.shard, Replica: member.ID})
+				n.noteStray(on, wire.Stray{Shard: f.shard, Replica: member.ID, History: new(f.config.History())})
 			}
 		}
 	}

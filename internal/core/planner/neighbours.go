@@ -186,14 +186,16 @@ func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, history clust
 	if s != nil {
 		other = lodger{Holding: n.holding(s), cell: p.cell}
 	}
+	disputed := history.Disputes(historyOf(p, held.Shard))
 	switch {
-	case other.cell != cell && held.Rivals(other.Holding) && (s != nil || n.heard(other.cell)):
+	case other.cell != cell && (held.Rivals(other.Holding) || (disputed && held.Serves && other.Serves)) && (s != nil || n.heard(other.cell)):
 		forked := &wire.Ruling{Forked: []cluster.ShardID{held.Shard}}
 		if ruling.Forked = append(ruling.Forked, held.Shard); s != nil {
 			n.Heed(forked)
 		} else {
 			n.rule(other.cell, forked)
 		}
+	case other.cell != cell && disputed: // neither is given up, though one does not serve
 	case other.cell != cell && held.Before(other.Holding):
 		ruling.Moved = append(ruling.Moved, other.Holding)
 	case lodged || p.homeOf(held.Shard) == p.cell:

@@ -71,7 +71,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.
 	for i := range r.Shards {
 		c, s := &r.Shards[i].Config, p.shard(r.Shards[i].Shard)
-		if leader := c.On(from); leader != nil && s != nil && (!c.Predates(&s.config) || !p.fleet.lives(c)) {
+		if leader := c.On(from); leader != nil && s != nil && !c.History().Disputes(s.config.History()) && (!c.Predates(&s.config) || !p.fleet.lives(c)) {
 			if stray := (wire.Stray{Shard: s.id, Replica: leader.ID}); mayDelete(p, stray, m) {
 				ack.Removed = append(ack.Removed, stray)
 				p.Neighbours.disband(formerSelf{s.id, from, *c})
@@ -87,7 +87,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 // mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
-	if s != nil && stray.History != nil && s.config.History().Yields(*stray.History) {
+	if s != nil && stray.History != nil && (s.config.History().Yields(*stray.History) || s.config.History().Disputes(*stray.History)) {
 		return false
 	}
 	if s != nil && stray.Replica == cluster.Salvaged && s.needsSpareOn(on) {
@@ -184,7 +184,7 @@ func (s *shard) setLeader(m *machine) {
 }
 
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
-	if !believe(p, r.Shard, r.Config.History(), r.Service != wire.ServesNothing) {
+	if !believe(p, r.Shard, r.Config.History(), r.Service != wire.ServesNothing) || contest(p, r) {
 		return
 	}
 	s := adopt(p, r)

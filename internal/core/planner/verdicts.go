@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -24,14 +25,29 @@ type court struct {
 	// charges wait for their true shards to serve. Until then a recovery may need their rows.
 	charges  []charge
 	verdicts []cluster.Revival
+	disputes disputes
 }
 
 // historyOf returns what a planner knows of a shard, in whichever cell.
-func historyOf(p *Planner, id cluster.ShardID) (cluster.History, cluster.Depth) {
+func historyOf(p *Planner, id cluster.ShardID) cluster.History {
 	if s := p.shard(id); s != nil {
-		return s.config.History(), s.config.Depth
+		return s.config.History()
 	}
-	return p.lodgers[id].history, p.lodgers[id].Depth
+	return p.lodgers[id].history
+}
+
+// lineOf yields what is known of a shard, and of those of its ancestors that have yet to split it off.
+func lineOf(p *Planner, id cluster.ShardID) iter.Seq2[cluster.ShardID, cluster.History] {
+	return func(yield func(cluster.ShardID, cluster.History) bool) {
+		for parted := cluster.Depth(math.MaxUint8); ; id = p.spec.Parent(id) {
+			if known := historyOf(p, id); known.Depth < parted && !yield(id, known) {
+				return
+			}
+			if parted = p.spec.BornAt(id); parted == 0 {
+				return
+			}
+		}
+	}
 }
 
 func (c *court) accuse(r cluster.Revival, by cluster.ShardID) {
@@ -45,15 +61,10 @@ func isFormer(p *Planner, id cluster.ShardID, h cluster.History) bool {
 	if p.Court.Disproved.Has(h) {
 		return true
 	}
-	// An ancestor shares its history only until the split.
-	for parted := cluster.Depth(math.MaxUint8); len(h.Revivals) > 0; id = p.spec.Parent(id) {
-		known, depth := historyOf(p, id)
-		if r, strays := h.StraysFrom(known); strays && depth < parted {
-			p.Court.accuse(r, id)
+	for kin, known := range lineOf(p, id) {
+		if r, strays := h.StraysFrom(known); strays {
+			p.Court.accuse(r, kin)
 			return true
-		}
-		if parted = p.spec.BornAt(id); parted == 0 {
-			break
 		}
 	}
 	return false
@@ -64,7 +75,7 @@ func believe(p *Planner, id cluster.ShardID, h cluster.History, serves bool) boo
 	if isFormer(p, id, h) {
 		return false
 	}
-	known, _ := historyOf(p, id)
+	known := historyOf(p, id)
 	if r, strays := known.StraysFrom(h); strays {
 		if serves {
 			p.Court.verdicts = append(p.Court.verdicts, r)
@@ -78,13 +89,13 @@ func believe(p *Planner, id cluster.ShardID, h cluster.History, serves bool) boo
 	return true
 }
 
-// believeStray reports whether a stray counts. One that shows its shard to be a former self halts that. It cannot serve in that one's
+// believeStray reports whether a stray counts. One that shows its shard to be a former self halts that, as does a later voter that disputes it. It cannot serve in that one's
 // place, and the operator may have started the snapshots on purpose.
 func believeStray(p *Planner, stray wire.Stray) bool {
 	if stray.History == nil {
 		return true
 	}
-	if s := p.shard(stray.Shard); s != nil && s.config.History().Yields(*stray.History) {
+	if s := p.shard(stray.Shard); s != nil && (s.config.History().Yields(*stray.History) || (stray.Votes && stray.History.Version > s.config.Version && s.config.History().Disputes(*stray.History))) {
 		s.formerUntil, p.anyRival = p.now+tidingsFor, true
 	}
 	return !isFormer(p, stray.Shard, *stray.History)
@@ -100,7 +111,7 @@ func Verdicts(p *Planner) []cluster.Revival {
 		if s := p.shard(accused.shard); s != nil {
 			serves = p.Neighbours.holding(s).Serves
 		}
-		if known, _ := historyOf(p, accused.shard); serves && !slices.Contains(known.Revivals, accused.revival) {
+		if known := historyOf(p, accused.shard); serves && !slices.Contains(known.Revivals, accused.revival) {
 			given = append(given, accused.revival)
 		}
 		return serves

@@ -3,13 +3,14 @@ package planner
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 func TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit(t *testing.T) {
-	child := cluster.History{Version: 6, Revivals: []cluster.Revival{{Shard: 1, From: 5, At: 1}}}
+	child := cluster.History{Version: 6, Revivals: []cluster.Revival{{Shard: 1, From: 5, At: 1, First: true}}}
 	for depth := range cluster.Depth(3) {
 		p := New(cluster.Spec{ID: 1, Shards: 1, Cells: 1}, 0, 1, rand.New(rand.NewPCG(1, 1)))
 		expect(p, 0).config = cluster.Config{Version: 20, Depth: depth}
@@ -22,11 +23,40 @@ func TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit(t *testing.T) {
 // The shard has lost its majority, since three of its voters' machines are among those on old disks.
 func TestASurvivorOfTheShardHaltsItsFormerSelf(t *testing.T) {
 	p := New(cluster.Spec{ID: 1, Shards: 1, Cells: 1}, 0, 1, rand.New(rand.NewPCG(1, 1)))
-	expect(p, 0).config = cluster.Config{Version: 20, Revivals: []cluster.Revival{{From: 5, At: 1}}}
+	expect(p, 0).config = cluster.Config{Version: 20, Revivals: []cluster.Revival{{From: 5, At: 1, First: true}}}
 	for _, version := range []uint64{5, 6} {
 		ack := p.Observe(2, &wire.Report{Seq: version, Full: true, Strays: []wire.Stray{{Replica: 7, History: &cluster.History{Version: version}}}})
 		if halted := ack != nil && ack.Halted != nil; halted != (version == 6) || Verdicts(p) != nil {
 			t.Errorf("a stray of version %d gets %+v", version, ack)
+		}
+	}
+}
+
+func TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped(t *testing.T) {
+	for _, versions := range [][2]uint64{{12, 30}, {30, 12}} {
+		cells := newThreeCells()
+		r := cells[0]
+		for _, m := range cells[1].table {
+			m.Cell = 0
+			r.table = append(r.table, m)
+		}
+		r.SetMachines(r.table)
+		cells[0].config.Revivals = []cluster.Revival{{From: 7, At: 1}}
+		for second := range 20 {
+			r.wait(time.Second)
+			for side, version := range versions {
+				ack := r.Observe(cells[side].self, cells[side].leads(uint64(second+1), version, 1))
+				if second > 0 && (ack == nil || ack.Halted == nil || ack.Removed != nil || Verdicts(r.Planner) != nil || DisputeEnded(r.Planner)) {
+					t.Fatalf("with the versions %v, side %d is told %+v", versions, side, ack)
+				}
+			}
+		}
+		for i := range 5 {
+			r.table[5+i].SilentSince = r.now
+		}
+		r.SetMachines(r.table)
+		if r.wait(tidingsFor); !DisputeEnded(r.Planner) {
+			t.Error("the dispute outlasts one side")
 		}
 	}
 }

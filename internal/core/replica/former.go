@@ -37,7 +37,13 @@ func signRemoval(r *Replica, notice *wire.ShardMessage) {
 
 func fromFormerSelf(r *Replica, notice *wire.ShardMessage) bool {
 	var sender cluster.History
-	return len(notice.Entries) == 1 && codec.Unmarshal(notice.Entries[0].Data, &sender) == nil && sender.Yields(r.state.Config.History())
+	return len(notice.Entries) == 1 && codec.Unmarshal(notice.Entries[0].Data, &sender) == nil && resists(r, sender)
+}
+
+// resists reports whether another history may not remove or replace a replica.
+func resists(r *Replica, other cluster.History) bool {
+	own := r.state.Config.History()
+	return other.Yields(own) || (other.Disputes(own) && r.state.Life&blankBit == 0)
 }
 
 // SetAside takes the voice from a replica that has been removed. It keeps its rows until its shard can do without them.
@@ -51,7 +57,7 @@ func (h *Host) SetAside(name wire.ReplicaName) {
 // listRevival completes a configuration that is about to be proposed. Any disk may be an old one, so it does not matter how the replica came to count.
 func listRevival(r *Replica, next *cluster.Config) {
 	if revives(r) {
-		next.Revive(r.shard, r.host.date)
+		next.Revive(r.shard, r.host.date, r.host.Native)
 	}
 }
 

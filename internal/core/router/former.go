@@ -5,21 +5,20 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-func (s *shard) history() cluster.History {
-	return cluster.History{Version: s.epoch, Revivals: s.revivals, Recovery: s.recovery}
-}
-
 // believe reports whether a route is not that of a former self, by what the router knows of its hashes.
-// If it shows that the router has gone by one, that is forgotten, with its splits.
+// If it shows that the router has gone by one, that is forgotten, with its splits. In a dispute it keeps its own until that leads nowhere.
 func (d *directory) believe(route *wire.Route) bool {
 	if d.anyRevival = d.anyRevival || route.Revivals != nil; !d.anyRevival || !d.spec.Valid(route.Shard, route.Depth) {
 		return true
 	}
 	var former []*shard
 	for part := range d.owners.Over(d.spec.Hashes(route.Shard, route.Depth)) {
-		if s := d.shards[part.Shard]; route.History().Yields(s.history()) {
+		// The router may have heard of a split without its configuration, so a greater depth of its own proves nothing.
+		s, told := d.shards[part.Shard], route.History()
+		known := cluster.History{Version: s.epoch, Revivals: s.revivals, Recovery: s.recovery, Depth: min(s.depth, route.Depth)}
+		if disputed := told.Disputes(known); told.Yields(known) || (disputed && !d.allRefused(s)) {
 			return false
-		} else if s.history().Yields(route.History()) {
+		} else if known.Yields(told) || (disputed && route.Epoch > s.epoch) {
 			former = append(former, s)
 		}
 	}

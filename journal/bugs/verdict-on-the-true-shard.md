@@ -1,0 +1,16 @@
+# Images from before an upgrade had the true shards deleted
+
+**Found by** a model tester of the [fix for former selves](former-self-wins.md), on real processes. That fix caused it, and no release has it.
+
+**How it showed.** Images of release 0.8 ran behind a cut, lost a member, and were then started beside the upgraded cluster. The true machines deleted all 36 replicas, and all 60 keys had overwritten values.
+
+**Cause.** Release 0.8 lists no revivals. So the former self seemed to have passed by the true shard's, which the upgrade's restarts had made. Revivals that have dropped off a full list leave the same gap.
+
+**Fix.** A verdict needs both lists to reach back to a time at which the two were one. Histories that have parted otherwise are in dispute (`planner/disputes.go`). Both are halted and kept, until one side's machines are stopped.
+A split that a later version of the shard lacks is a dispute too.
+
+**What else was weighed.** Letting the higher version win a dispute, which is the first bug again. And listing a revival in every shard when the format rises, which would cost every route its bytes.
+
+**Cost.** Such snapshots, once they have elected, stop sound shards until an operator switches them off. In an upgraded cluster that holds for any snapshot from before a shard's first revival.
+
+**Test.** `TestHistoriesThatPartedUnlistedAreOnlyDisputed`, `TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped`, `test/faults/images_from_before_an_upgrade_win.py` and `former_self_outlasts_four_revivals.py`.
