@@ -1,4 +1,4 @@
-# A revived shard that splits, or changes its members, beats the true one
+# A revived shard that splits, or changes its members, beats the true one (open below format 7)
 
 **Found by** a model tester, who tried the [fix for moved shards](old-disks-of-a-moved-shard.md) on real processes. `92107043` has it too.
 
@@ -24,4 +24,5 @@ At first a revival was listed only with the next change. A former self that chan
 **Cost.** About 15 bytes for each revival, in configurations, reports and routes. One is listed whenever a leader that has restarted makes the shard's next change, and a restart of all voters costs an entry. The atlas keeps up to 1,024 verdicts for each cell.
 What the former self confirmed is deleted, with an error in the log. It needs format 7, and a gateway of 0.8 that has taken a former self's route must be restarted.
 
-**Test.** `TestAFormerSelfThatOutgrowsItsShardIsDeleted` and `TestAVoterThatHasServedAFormerSelfIsReplaced` with three plants, `TestASurvivorOfTheShardHaltsItsFormerSelf`, `TestAFormerSelfRemovesNoReplicaOfItsShard`, `TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit`, the tests of `cluster.History`, and `test/faults/former_self_wins.py`.
+**Test.** `TestAFormerSelfThatOutgrowsItsShardIsDeleted` and `TestAVoterThatHasServedAFormerSelfIsReplaced` with three plants, `TestASurvivorOfTheShardHaltsItsFormerSelf`, `TestAFormerSelfRemovesNoReplicaOfItsShard`, `TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit`, the tests of `cluster.History`, and `test/faults/former_self_wins.py`. `TestOpenBugBelowFormat7TheHigherVersionWins` shows what is left.
+The first form of this fix [could delete the true shard](verdict-on-the-true-shard.md).

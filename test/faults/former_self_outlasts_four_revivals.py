@@ -6,6 +6,7 @@ The cut heals, and the six are switched on again, with live seeds.
 With the argument `theirs` nothing splits and no true node restarts. The images' machines are drained in turn instead, and restarted six times.
 
 Right: 30 s after the cluster has reached them, every gateway serves the values that the true shards confirmed.
+If the status says that there are two histories, that holds once the images are stopped, and no wrong value is read before.
 Control: the same drains, without the restarts.
 """
 from cells import *
@@ -70,6 +71,12 @@ def story():
     m.heal()
     start(*[name for name in old if not m.running(name)])
     time.sleep(30)
+    if "two histories" in m.health():
+        say("halted:", m.health())
+        replies = m.client(m.gates[0], "impatient").pipeline([("GET", key) for key in keys])
+        expect(all(reply == b"new" or isinstance(reply, Err) for reply in replies), "a halted shard gave an overwritten value")
+        m.kill(*[name for name in old if m.running(name)])
+        time.sleep(20)
 
     m.gate("g2")
     time.sleep(3)

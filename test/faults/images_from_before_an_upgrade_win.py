@@ -5,6 +5,7 @@ The cut heals, and five of them are started with this release and live seeds.
 Every true voter runs and answers throughout, and none of the imaged machines is a member any longer.
 
 Right: 30 s after the cluster has reached them, every gateway serves the values that the true shards confirmed.
+If the status says that there are two histories, that holds once the images are stopped, and no wrong value is read before.
 Control: the images are taken just after the upgrade. LAST_SPOTKV names the release 92107043.
 """
 import lib
@@ -68,6 +69,12 @@ def story():
     m.binary = this
     start(old[:5])
     time.sleep(30)
+    if "two histories" in m.health():
+        say("halted:", m.health())
+        replies = m.client(m.gates[0], "impatient").pipeline([("GET", key) for key in keys])
+        expect(all(reply == b"new" or isinstance(reply, Err) for reply in replies), "a halted shard gave an overwritten value")
+        m.kill(*[name for name in old if m.running(name)])
+        time.sleep(20)
 
     m.gate("g2")
     time.sleep(3)

@@ -60,3 +60,14 @@ func TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenBugBelowFormat7TheHigherVersionWins(t *testing.T) {
+	cells := newThreeCells()
+	r, former := cells[0], cells[1]
+	r.Observe(r.self, r.leads(1, 12, 1))
+	r.Observe(former.self, former.leads(1, 30, 1))
+	if r.shard(0).config.Version == 30 && r.halted() == nil {
+		t.Skip("expected to fail: with no revival listed, a former self passes for the later stage (journal/bugs/former-self-wins.md)")
+	}
+	t.Error("the bug no longer shows: make this a plain test")
+}
