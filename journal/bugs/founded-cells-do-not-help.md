@@ -15,5 +15,7 @@ Cells that keep their own times now never ask each other. And they stop keeping 
 
 **What is left.** Between cells with different times only salvaged copies cross. Those have every write, but need `recover`, which moves that shard's lifetimes by the difference. No spare copy gives way to them, since such cells take no berths.
 A member cannot cross, as a shard's log and lifetimes are in one time. That needs an offset for each shard, which was not built.
+A model tester showed both directions: sessions end at the `recover` (`salvaged_lifetimes_end_early.py`), or the shard's time stands, so that no new lock ends (`salvaged_shards_time_stands.py`). Before, such a shard was lost whole.
+Setting its time back at the rebuild would revive keys that were seen to expire. Times under a second apart are joined, which ends lifetimes that much early (`TestOpenBugARescueJoinsTimesThatAreNear`).
 
 **Test.** `detsim/foundedcells_test.go`, with four planted bugs and the expected failure, and `test/faults/founded_cell_keeps_its_shards.py fixed`.

@@ -13,5 +13,6 @@
 **What is left.** With no second machine free, the shard is still lost, and the writes of the notice with it.
 Those writes could be refused while only one copy is under way. That would save no shard and no earlier write, and would bring back [the stop of writes for a whole copy](new-leader-stops-writes.md), which `TestTheOnlyNewCopyIsStoredWithTheWritesOfItsFetch` forbids.
 A machine that only restarts could go on with its fetch, but a fetch is not resumed. Neither was built.
+The second copy could also become the spare, which now begins afresh once the first has ended. With copies of up to 10 s in a notice of 20, that is too late on some seeds: `TestOpenBugASpareCopyWaitsForTheVotersOwn`.
 
 **Test.** `TestASecondCopyOutlivesAFirstThatDiesLate`, with a planted bug, and `TestOpenBugARestartBeginsTheOnlyNewCopyAgain`. It was not played on real processes.

@@ -14,7 +14,7 @@ KEYS = [f"key{i}" for i in range(32)]
 def story():
     fleet = Fleet(memory_mb=128)
     fleet.spot(range(1, 11), pools=5)
-    fleet.found(4, "--cells", 2, "--cell-machines", 0)  # or the other cell would rescue the shards
+    fleet.found(4, "--cells", 2)
     client = fleet.gateway()
     cells = [[m["name"] for m in fleet.status()["machines"] if m["cell"] == cell] for cell in (0, 1)]
 
@@ -28,11 +28,11 @@ def story():
 
     mset("before")
     reclaimed = cells[0][:3]
+    fleet.freeze(*cells[1])  # first, or it would rescue the shards
     fleet.send(signal.SIGTERM, *reclaimed)
     for name in reclaimed:
         fleet.processes[name].wait(40)
     need(within(10, lambda: fleet.status()["shards"]["parked"] == 2), "cell 0 did not park")
-    fleet.freeze(*cells[1])
     need(backup() == 1, "the first backup is not partial")
     fleet.wake(*cells[1])
     for name in reclaimed:

@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // afterAMissedSplit has an anchor hold one of the child's keys for a minute, and miss the split. After the story, which
-// must take all spot machines, a recovery has to find that key.
-func afterAMissedSplit(t *testing.T, story func(c *cradle, anchor *machine, loseSpot func())) {
+// must take all spot machines, a recovery has to find that key, in the parent if no survivor can know of the split.
+func afterAMissedSplit(t *testing.T, owner cluster.ShardID, story func(c *cradle, anchor *machine, loseSpot func())) {
 	inCradle(t, func(c *cradle) {
 		c.setup.profile = beyond
 		anchor, incr := c.addAnchor(), "INCR "+c.keyIn(child, 0)
@@ -30,10 +31,6 @@ func afterAMissedSplit(t *testing.T, story func(c *cradle, anchor *machine, lose
 		c.recoverCells()
 		c.supplyMissingPools()
 		c.awaitHealth("after a recovery", healTime)
-		owner := child
-		if c.ledger(parent).newest().Depth == 0 { // no survivor knew of the split
-			owner = parent
-		}
 		c.expect("a recovery loses what its survivor had", owner, incr, ":2")
 	})
 }
@@ -46,14 +43,14 @@ func (c *cradle) passSplit(m *machine) {
 
 // All spot machines die between the anchor's snapshots of the two halves.
 func TestAMemberThatMissedASplitKeepsTheUpperHalf(t *testing.T) {
-	afterAMissedSplit(t, func(c *cradle, anchor *machine, loseSpot func()) {
+	afterAMissedSplit(t, child, func(c *cradle, anchor *machine, loseSpot func()) {
 		c.passSplit(anchor)
 		loseSpot()
 	})
 }
 
 func TestADoomedMachineHandsOnTheUpperHalf(t *testing.T) {
-	afterAMissedSplit(t, func(c *cradle, anchor *machine, loseSpot func()) {
+	afterAMissedSplit(t, child, func(c *cradle, anchor *machine, loseSpot func()) {
 		c.passSplit(anchor)
 		c.seeds.fixed = []string{anchor.facts.Addr}
 		loseSpot()
@@ -74,7 +71,7 @@ func TestAFullDiskKeepsTheUpperHalf(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			afterAMissedSplit(t, func(c *cradle, anchor *machine, loseSpot func()) {
+			afterAMissedSplit(t, parent, func(c *cradle, anchor *machine, loseSpot func()) {
 				anchor.health.size = 1
 				pass(c, anchor)
 				loseSpot()

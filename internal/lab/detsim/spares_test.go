@@ -87,21 +87,39 @@ func TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce(t *testing.T) {
 	}
 }
 
-// The same, but clients write until the shard parks, so a second copy would come too late.
-func TestASpareCopyHasTheLastWritesAtTheDeadline(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		inFleet(t, seed+1, 7, 1, 1, func(w *world) {
+// The same, but clients write until the shard parks, so a second copy would come too late. It reports whether a saved write dies on any seed.
+func losesTheLastWrites(t *testing.T, count uint64, copyTime time.Duration) (lost bool) {
+	for seed := uint64(1); seed <= count && !lost; seed++ {
+		inFleet(t, seed, 7, 1, 1, func(w *world) {
 			w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.checkpointBytes = scripted, 0, 7, 1<<10
 			w.foundAndSettle()
 			w.startTraffic()
 			w.tell(func(s *stage) {
-				s.traffic.resting, w.setup.copyTime = false, 7*time.Second
+				s.traffic.resting, w.setup.copyTime = false, copyTime
 				s.leaveOnePoolFor(100*time.Millisecond, 3, 0)
 				s.destroy(s.leader(s.shard))
-				s.mustRecoverWhole(t)
+				s.pass(operatorDelay)
+				from := s.planRecovery(0)[0].Rebuild.Replica
+				lost = entryID{from.LastIndex, from.LastTerm}.before(s.ledger(s.shard).acked)
 			})
 		})
+	}
+	return lost
+}
+
+// The notice has time for the voter's copy and then the spare.
+func TestASpareCopyHasTheLastWritesAtTheDeadline(t *testing.T) {
+	t.Parallel()
+	if losesTheLastWrites(t, 4, 7*time.Second) {
+		t.Error("a saved write died")
+	}
+}
+
+// It has time for both only if they run together.
+func TestOpenBugASpareCopyWaitsForTheVotersOwn(t *testing.T) {
+	t.Parallel()
+	if losesTheLastWrites(t, 40, 10*time.Second) {
+		t.Skip("expected to fail: a saved write died (journal/bugs/one-pool-fetches-one-copy.md)")
 	}
 }
 
