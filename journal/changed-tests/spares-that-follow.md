@@ -6,3 +6,4 @@
 | The simulation's `grown` | It is also true once founded cells have helped each other | The real `recover` then takes all cells together, and the simulated operator must too |
 | `TestAMemberThatMissedASplitKeepsTheUpperHalf` | It shares its set-up with three more stories | It still requires the key in the child |
 | `carryLargeValue` | Its slowest link is that of 0.8 again | [The product was fixed](../bugs/standby-delays-large-writes.md) |
+| The plant "a salvaged copy follows the log across a recovery" | It is gone, and `TestASpareCopyIsMadeAgainAfterARecovery` plays its case | A recovery now leaps the index too, so no older log fits. The guard stays for recoveries by release 0.8, which the simulation cannot play |

@@ -16,8 +16,6 @@ func TestSpareCopyMutants(t *testing.T) {
 			edit{"core/replica/spare.go", "|| onlyOwnPoolStays(h)", "|| false"}},
 		"one pool fetches only one last copy": {simulated("TestASecondCopyOutlivesAFirstThatDiesLate", "the shard is lost"),
 			edit{"core/planner/next.go", "secondCopy(p, s), ", ""}},
-		"a salvaged copy follows the log across a recovery": {simulated("TestCellsWithDifferentTimesKeepEachOthersLastCopies", "does not follow"),
-			edit{"core/replica/messages.go", "m.Kind == wire.Append && r.ID() == cluster.Salvaged &&", "false &&"}},
 		"a spare copy is sent no log": {simulated("TestASpareCopyHasTheLastWritesAtTheDeadline", "a saved write died"),
 			edit{"core/replica/sparefeed.go", "if f.reach == 0 ||", "if true ||"}},
 		"an early spare copy is never brought up to date": {simulated("TestASpareCopyThatGetsNoLogIsMadeAgain", "a saved write died"),

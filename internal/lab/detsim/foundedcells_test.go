@@ -46,19 +46,19 @@ func (s *stage) trailing(cell cluster.CellID) (by time.Duration) {
 }
 
 // partTimes has a cell lose power for a time that it cannot measure.
-func (s *stage) partTimes(cell cluster.CellID) {
+func (s *stage) partTimes(cell cluster.CellID, by time.Duration) {
 	s.rest()
 	machines := s.inCell(cell)
 	for _, m := range machines {
 		m.unsynchronized = true
 		s.crash(m)
 	}
-	s.pass(time.Minute)
+	s.pass(by)
 	for _, m := range machines {
 		s.boot(m)
 	}
 	s.awaitHealth("after a power loss", healTime)
-	if s.pass(15 * time.Second); s.trailing(cell) < time.Minute {
+	if s.pass(15 * time.Second); s.trailing(cell) < by {
 		fail("the cells' running times have not parted", "")
 	}
 	s.traffic.resting = false
@@ -69,7 +69,7 @@ func TestCellsWithDifferentTimesKeepEachOthersLastCopies(t *testing.T) {
 	for name, behind := range map[string]cluster.CellID{"the doomed cell trails": 0, "the other trails": 1} {
 		t.Run(name, func(t *testing.T) {
 			inFoundedCells(t, 6, func(s *stage) {
-				s.partTimes(behind)
+				s.partTimes(behind, time.Minute)
 				s.takeWithNotice(shortNotice, s.inCell(0)...)
 				s.pass(shortNotice - spareTime)
 				if s.mustHaveLeft(); s.trailing(behind) < time.Minute {
@@ -95,7 +95,7 @@ func TestCellsWithDifferentTimesKeepEachOthersLastCopies(t *testing.T) {
 // The cell that trails has asked for help. Its newcomers' wall clocks agree with the other's time.
 func TestNewcomersBringNoOtherCellsTime(t *testing.T) {
 	inFoundedCells(t, 6, func(s *stage) {
-		s.partTimes(0)
+		s.partTimes(0, time.Minute)
 		doomed := s.inCell(0)[:4]
 		s.takeWithNotice(shortNotice, doomed...)
 		if s.pass(shortNotice + 10*time.Second); !s.grown() {
@@ -112,10 +112,25 @@ func TestNewcomersBringNoOtherCellsTime(t *testing.T) {
 
 func TestOpenBugCellsWithDifferentTimesDoNotKeepEachOthersShardsInService(t *testing.T) {
 	inFoundedCells(t, 6, func(s *stage) {
-		s.partTimes(0)
+		s.partTimes(0, time.Minute)
 		s.takeWithNotice(shortNotice, s.inCell(0)...)
 		if s.pass(shortNotice + time.Second); slices.ContainsFunc(s.shards(), s.pastPromise) {
 			t.Skip("expected to fail: the shards need a recovery (journal/bugs/founded-cells-do-not-help.md)")
+		}
+	})
+}
+
+func TestOpenBugARescueJoinsTimesThatAreNear(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.rest()
+		for _, k := range s.traffic.keys { // so that the logs have the time
+			s.call(s.gateways[0], k, s.drawWrite(k))
+		}
+		s.partTimes(0, 300*time.Millisecond)
+		before := s.trailing(0)
+		s.takeWithNotice(shortNotice, s.inCell(1)...)
+		if s.pass(shortNotice); before-s.trailing(0) > 200*time.Millisecond {
+			t.Skipf("expected to fail: lifetimes end up to %v early (journal/bugs/founded-cells-do-not-help.md)", before)
 		}
 	})
 }

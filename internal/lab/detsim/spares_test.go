@@ -123,6 +123,24 @@ func TestOpenBugASpareCopyWaitsForTheVotersOwn(t *testing.T) {
 	}
 }
 
+// The last two machines have the same salvaged copy. A recovery makes one the voter, and the other is then its spare.
+func TestASpareCopyIsMadeAgainAfterARecovery(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.pass(time.Second)
+		for _, m := range s.followers {
+			s.destroy(m)
+		}
+		last := s.leaveOnePool(2, 0)
+		s.mustRecoverWhole(t)
+		s.pass(10 * time.Second)
+		for _, m := range last {
+			if config := m.replicas[s.shard].replica.Config(); !config.Rebuilt() {
+				t.Errorf("%s has %s", m.name, configText(&config))
+			}
+		}
+	})
+}
+
 // Four machines of one pool hold the shards and their spare copies. Two get a notice, and the others have room only without those.
 func TestSpareCopiesGiveWayToARescue(t *testing.T) {
 	for seed := range uint64(6) {
