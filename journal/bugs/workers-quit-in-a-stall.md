@@ -10,7 +10,7 @@ BullMQ closes its end of a blocked connection that is overdue. The gateway answe
 
 **Fix.** A blocked client that has closed gets a close in place of those errors. A job that was taken is still sent.
 
-The other libraries' commands *persist* (`conn/workers.go`). One that fails stays in its connection's queue, with all behind it, and is tried again as a lone read is. So they see an outage as a pause, and a pause of the gateway too.
+The other libraries' commands *persist* (`conn/workers.go`). One that fails stays in its connection's queue, with all behind it, and is tried again as a lone read is. So they see an outage as a pause.
 
 - Each write carries a token that the gateway makes, so a try may follow an `UNKNOWN`. That stops after a minute, which is half of the token's life. Such a write never gets `NOTAPPLIED` afterwards.
 - A write that is sure not to have applied waits for as long as its client does. It loses its token if that may be what takes it past a limit, or keeps a pop off a full disk.
@@ -42,4 +42,4 @@ A worker's pipeline takes a round trip wherever a write follows a read. Programs
 **What is as on Valkey.** Sidekiq gives a command up after 5 s, or a pop after 7 s, and sends it again. In a longer stall it can so lose or repeat a job that was under way.
 
 **Test.** `TestAWorkersWritesOutlastAStallAndApplyOnce`, `TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder` and the others of `conn/workers_test.go`, the workers of `TestSimulation`, and `TestWorkersOutlastAStallAndTheirGateway` in `test/clients`.
-`test/faults/workers_go_on.py`, also with parked shards and a paused gateway, `celery_loses_jobs_in_a_stall.py`, `bullmq_cluster_worker_hangs.py`, `workers_quit_at_a_refusal.py`, `sidekiq_drops_scheduled_jobs.py` and `socket_io_exits_at_a_refusal.py`.
+`test/faults/workers_go_on.py`, also with parked shards, `celery_loses_jobs_in_a_stall.py`, `bullmq_cluster_worker_hangs.py`, `workers_quit_at_a_refusal.py`, `sidekiq_drops_scheduled_jobs.py` and `socket_io_exits_at_a_refusal.py`.

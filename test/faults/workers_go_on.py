@@ -3,7 +3,7 @@ Once they are idle, their gateway is stopped for good, and another takes its add
 
 Right: every worker runs the later jobs, and none of the backlog is lost. BullMQ may keep one as active, until its check for stalled jobs.
 Sidekiq may lose one for each thread, since it gives a pop up after 7 s, as it does on Valkey.
-FAULT=parked parks every shard in place of the stall, and FAULT=gateway pauses the gateway. CONTROL=1 pauses and restarts a Valkey.
+FAULT=parked parks every shard in place of the stall. CONTROL=1 pauses and restarts a Valkey.
 It needs what test/clients/run installs, which also runs it."""
 import json
 import os
@@ -48,9 +48,9 @@ def cook(library, n):
 app.task(name="cook")(cook)
 
 
-def story():
+def story(fault=os.environ.get("FAULT")):
     import lib, redis, rq, signal, subprocess, sys
-    here, fault = os.path.dirname(os.path.abspath(__file__)), os.environ.get("FAULT")
+    here = os.path.dirname(os.path.abspath(__file__))
     ruby = [f"{here}/../clients/ruby/ruby", "-r", f"{lib._root}/cook.rb"]
     lib._environment["GOMAXPROCS"] = "2"
     os.chdir(lib._root)

@@ -42,6 +42,11 @@ func TestWorkerMutants(t *testing.T) {
 	}
 }
 
+func TestPausedGatewayMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"redis/conn", "^TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway$", "before the pause: true"}.catch(t, edit{"redis/conn/workers.go", "now-p.now > longestSilence", "false"})
+}
+
 func TestRoamingMutant(t *testing.T) {
 	t.Parallel()
 	catcher{"redis/conn", "^TestAScriptWhoseCloseIsHiddenDoesNotStrayOverALaterWrite$", "is lost"}.catch(t, edit{"redis/conn/roaming.go", "!s.blind.Load()", "true"})

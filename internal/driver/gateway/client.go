@@ -128,7 +128,7 @@ func (c *client) carryOut(state conn.State) (wrote bool) {
 		}
 		return false
 	case state.Jammed && c.socket.Close() == nil: // which fails the write under way
-		c.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply, or a subscriber that has missed a message, or one that has lost a right", "addr", c.socket.RemoteAddr(), "name", c.conn.Name())
+		c.server.Log.Warn("dropping a client that writes a pipeline too long to hold, and reads no reply, or a subscriber that has missed a message, or one whose commands may wait no longer", "addr", c.socket.RemoteAddr(), "name", c.conn.Name())
 	}
 	if state.Read.Space != nil {
 		c.wantRead(state.Read)

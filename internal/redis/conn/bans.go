@@ -92,6 +92,8 @@ func (bs *bans) covers(tag uint64) bool {
 func (bs *bans) refusal(at, first uint64, others []uint64) error {
 	switch bs.expire(at); {
 	case len(bs.counts) == 0:
+	case bs.counts[staleKey] > 0:
+		return errStale
 	case bs.covers(first) || slices.ContainsFunc(others, bs.covers):
 		return errBehind
 	}

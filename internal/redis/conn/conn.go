@@ -84,6 +84,7 @@ type Conn struct {
 	stopAt time.Duration
 	// stopsBehindReply means that a lone read brings that forward. Anything else may be the start of a pipeline.
 	stopsBehindReply bool
+	dismissed        bool
 }
 
 // Open returns a new connection. Its id must be new too.
@@ -106,15 +107,26 @@ func (c *Conn) Close() {
 }
 
 // Advance begins a turn.
-func (c *Conn) Advance() { c.pipe.now = c.pipe.shared.Mono() }
+func (c *Conn) Advance() {
+	now := c.pipe.shared.Mono()
+	lost := c.pipe.retries.stoodStill(now)
+	if c.pipe.now = now; lost {
+		c.dismiss()
+	}
+}
+
+// dismiss gives up all commands, and has the socket closed.
+func (c *Conn) dismiss() {
+	c.dismissed = true
+	c.Break()
+}
 
 // Flush ends a turn.
 func (c *Conn) Flush() State {
 	p, in := &c.pipe, &c.in
 	p.followed = in.stalled && (in.pending() || in.closed)
-	forbidden := p.vigil != nil && !p.broken && c.session.waitsWithoutRight()
-	if forbidden {
-		c.Break()
+	if p.vigil != nil && !p.broken && c.session.waitsWithoutRight() {
+		c.dismiss()
 	}
 	if p.tick(); c.session.blocking && c.session.pausedUntil != 0 && in.pending() {
 		p.retries.sound() // for the commands behind it
@@ -126,7 +138,7 @@ func (c *Conn) Flush() State {
 	}
 	cutOff := c.session.deliver()
 	c.session.login.report(p.id)
-	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff || forbidden}
+	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff || c.dismissed}
 	state.Wake = min(p.wake(), c.inputWake(), orNever(c.session.mailbox.lookAt))
 	return state
 }

@@ -294,7 +294,9 @@ func (p *pipeline) distribute(l *lane, replies []byte) {
 		if err != nil {
 			reply, rest = p.shared.failure(err), replies
 		}
-		if o.write || !again {
+		if o == l.ops[l.sent-1] && p.retries.dropsToken(o, reply) {
+			return
+		} else if o.write || !again {
 			p.answer(o, reply)
 		}
 		last, replies = reply, rest

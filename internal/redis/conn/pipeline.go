@@ -56,9 +56,9 @@ type op struct {
 	insured, hidesToken bool
 	// forbidden means that its user has lost a right to it since it came.
 	forbidden bool
-	// stale, on one that persists, means that it has waited in the socket for longer than its hold.
-	stale bool
-	doubt *doubt
+	// endsCall means that its token may fail it, so that nothing behind it may run before that is known.
+	endsCall bool
+	doubt    *doubt
 	// job, if not nil, is in place of a body.
 	job *job
 	// command is the Number of its command.Spec.
@@ -185,7 +185,7 @@ func (p *pipeline) tick() {
 
 // wake returns when tick or hasOutput will next have something new.
 func (p *pipeline) wake() time.Duration {
-	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), p.vigilWake())
+	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), p.vigilWake(), p.retries.wake())
 	if p.probe.stage != idle {
 		at = min(at, p.probe.due)
 	}
@@ -256,11 +256,6 @@ func (p *pipeline) add(o op) {
 	p.deepest = max(p.deepest, p.ops.Len())
 	if o.write && o.refusal == nil {
 		o.refusal = p.bans.refusal(p.at, o.hash, o.others)
-		if stale := p.bans.counts[staleKey] > 0; stale && !o.persists {
-			o.refusal = errStale
-		} else {
-			queued.stale = stale
-		}
 	}
 	switch {
 	case o.reply != nil:

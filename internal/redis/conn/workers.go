@@ -22,6 +22,8 @@ const (
 	workerTokenLife, doubtfulFor = 2 * time.Minute, time.Minute
 	// A try begins only if the client's machine was heard within heardWithin, so none lands long after its connection was lost unseen.
 	heardWithin = 500 * time.Millisecond
+	// A client counts as gone after longestSilence, and so it does if the gateway has stood still for that long.
+	longestSilence, watchEvery = 3 * time.Second, 500 * time.Millisecond
 )
 
 // persists reports whether the command in hand does.
@@ -40,7 +42,7 @@ func (c *session) insure(o *op, args command.Args) command.Args {
 	if o.patient = true; insured == nil {
 		return args
 	}
-	o.insured, o.hidesToken = true, addsReply
+	o.insured, o.hidesToken, o.endsCall = true, addsReply, addsReply || command.MayOutgrowRecord(args)
 	return insured
 }
 
@@ -70,7 +72,7 @@ func (p *retrier) uninsure(o *op) bool {
 // follows reports whether an op may share a call or a batch with the one before it. If those persist, it may be made again after
 // it has applied, and a read must not then see a write that came behind it.
 func (o *op) follows(before *op) bool {
-	return o.persists == before.persists && (!o.persists || !o.write || (before.write && before.insured == o.insured))
+	return o.persists == before.persists && !before.endsCall && (!o.persists || !o.write || (before.write && before.insured == o.insured))
 }
 
 // companions returns the first of some ops that may go together.
@@ -126,14 +128,25 @@ func (p *retrier) takeBatch(results []txn.Result) {
 	p.endCall(l)
 }
 
-// detains begins a vigil in place of a try, if the queue's first command persists and the gateway has stood still.
-// Its client may have been lost meanwhile, or its token forgotten.
-func (p *retrier) detains(l *lane) bool {
-	if o := l.ops[0]; !o.stale && (o.doubt == nil || p.timeToWait() > 0) {
-		return false
+// watching reports whether the first command persists. The connection then has a turn every watchEvery.
+func (p *retrier) watching() bool { return p.ops.Len() > 0 && p.ops.Front().persists && !p.hungUp }
+
+func (p *retrier) wake() time.Duration {
+	if p.watching() {
+		return p.now + watchEvery
 	}
-	for _, o := range l.ops {
-		o.stale = false
+	return Never
+}
+
+// stoodStill reports, at the start of a turn, whether a silence of the client could have passed unseen.
+func (p *retrier) stoodStill(now time.Duration) bool {
+	return now-p.now > longestSilence && p.watching()
+}
+
+// detains begins a vigil in place of a try, if the queue's first command is in doubt and its token may be forgotten. That ends as UNKNOWN.
+func (p *retrier) detains(l *lane) bool {
+	if l.ops[0].doubt == nil || p.timeToWait() > 0 {
+		return false
 	}
 	l.sent, l.sentAt, p.vigil = 1, p.now, &vigil{failure: errStale, failedAt: p.now, lane: l, resting: true, tryAt: p.now}
 	return true

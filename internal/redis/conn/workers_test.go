@@ -130,14 +130,39 @@ func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
 	})
 }
 
-func TestAWorkersWriteOutlastsAPauseOfItsGateway(t *testing.T) {
+// Nobody has sounded its client meanwhile, whose close may have been lost.
+func TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway(t *testing.T) {
+	for _, read := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			s := w.dialAs("redis-py")
+			s.pauseReader(!read)
+			w.refusals = 1
+			s.send("incr rq:n", "get rq:n", "incr other")
+			w.run(100 * ms)
+			time.Sleep(20 * time.Second)
+			w.refusals = 0
+			s.pauseReader(false)
+			if w.run(10 * time.Second); w.dial().ask("exists rq:n other") != "0" {
+				t.Errorf("it has landed, and had been read before the pause: %t", read)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAWorkersTokenFailsNothingWithinAPipeline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
 		s := w.dialAs("redis-py")
-		s.pauseReader(true)
-		w.after(10*time.Second, func() { s.pauseReader(false) })
-		if got := s.ask("incr rq:n", "incr rq:n"); got != "2" {
-			t.Errorf("it got %s", got)
+		for range 2 {
+			s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
+		}
+		s.ask("incr {rq:a}n", "lpop rq:a 2", "incr {rq:a}n", "multi", "incr b", "evalsha "+strings.Repeat("0", 40)+" 1 rq:a", "exec", "incr {rq:a}n")
+		for i, reply := range s.replies {
+			if err := reply.Err(); err != nil {
+				t.Errorf("command %d got %v", i, err)
+			}
 		}
 		w.finish()
 	})
