@@ -174,7 +174,9 @@ func (m *model) obey(o Order) {
 func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, standby bool) {
 	pool := h.Pool
 	for _, r := range s.config.Members {
-		if r.Pool == pool && (!standby || !r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
+		old := m.byID[r.Node]
+		lends := !standby && m.safe(s) < cluster.SavePools && old.Departing() && h.Horizon() > old.Horizon()
+		if r.Pool == pool && !lends && (!standby || !r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
