@@ -12,3 +12,6 @@
 | `TestAStopLeavesNoMarkInMemory`, a like check in `doubt_test.go`, and the simulation's `checkRestart` | They ask whether the memory lets a start resume, and not whether it is empty | A stop now leaves its batch there |
 
 The plant "a gateway goes back to an older route" is now caught by `TestARouteThatLeadsNowhereIsNotGivenUpForAnOlderOne`. In the simulation the gateway refuses that route by its revival as well, which hid the plant.
+
+As a model tester wrote them, `images_from_before_an_upgrade_win.py` and `former_self_outlasts_four_revivals.py` required service with nothing from the operator. A [dispute](../bugs/verdict-on-the-true-shard.md) now halts the shard, which the first one meets.
+If the status says so, they require that no wrong value is read, stop the images, and then require every confirmed value.
