@@ -158,6 +158,13 @@ func (c *Config) Recovery() ReplicaID {
 // Recreated reports whether some recovery has begun the shard, or a forebear, without any rows.
 func (c *Config) Recreated() bool { return len(c.Skipped) > 0 && c.Skipped[0] == IDRange{} }
 
+// NoteRecreated makes Recreated true.
+func (c *Config) NoteRecreated() {
+	if !c.Recreated() {
+		c.Skipped = slices.Concat(IDRanges{{}}, c.Skipped)
+	}
+}
+
 // Joint reports whether the voters are being changed.
 func (c *Config) Joint() bool {
 	return c.find(func(m Member) bool { return m.Role == Incoming || m.Role == Outgoing }) != nil

@@ -126,7 +126,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 	if order.Unseen != 0 {
 		s.Config.Skipped = append(slices.Clone(order.Replica.Config.Skipped), cluster.IDRange{From: order.Unseen, To: id})
 		if old == nil || (old.state.Hollow && !old.state.Relic) {
-			s.Config.Skipped = slices.Insert(s.Config.Skipped, 0, cluster.IDRange{})
+			s.Config.NoteRecreated()
 		}
 	}
 	if old != nil {

@@ -98,3 +98,13 @@ func TestRecoverFailsBesideARebuiltCopyThatHasGoneBad(t *testing.T) {
 	_, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true})
 	wantError(t, err, "was rebuilt on a, whose copy has a bad block")
 }
+
+func TestAnOrderToRecreateAShardCarriesItsMarkForOlderNodes(t *testing.T) {
+	cell := &cellRecovery{}
+	cell.adopt([]Repair{{Loss: SavedElsewhere}, {Loss: AllLost}})
+	for _, r := range cell.repairs {
+		if r.Rebuild.Replica.Config.Recreated() != (r.Loss == AllLost) {
+			t.Errorf("the mark is wrong where %v", r.Loss)
+		}
+	}
+}

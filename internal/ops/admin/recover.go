@@ -342,6 +342,9 @@ func (cell *cellRecovery) adopt(repairs []Repair) {
 			cell.spared = append(cell.spared, repair)
 			continue
 		}
+		if repair.Loss == AllLost {
+			repair.Rebuild.Replica.Config.NoteRecreated() // a node of release 0.8 takes that over, and would not note it itself
+		}
 		cell.repairs = append(cell.repairs, repair)
 		cell.lost = append(cell.lost, repair.Absent...)
 	}

@@ -47,14 +47,14 @@ func (r *restore) noteRefilled(ctx context.Context, shards recovered) error {
 	return nil
 }
 
-// refills reports whether a restore brings all that some hashes had at the time of its backup.
+// refills reports whether a restore brings all that some hashes of this cluster had at the time of its backup.
 func (r *restore) refills(m *Manifest, hashes cluster.HashRange) bool {
 	for i, file := range m.Shards {
 		if (!file.saved() || file.Emptied) && m.Cluster.Hashes(m.shardAt(i), file.Depth).Overlaps(hashes) {
 			return false
 		}
 	}
-	return len(r.Match) == 0 && r.Hashes.cover(hashes)
+	return m.Cluster.ID == r.to.Spec().ID && len(r.Match) == 0 && r.Hashes.cover(hashes)
 }
 
 // emptied returns the hashes of the shards that were copied before they were refilled.

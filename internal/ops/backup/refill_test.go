@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -33,12 +34,13 @@ func TestNoBackupIsWholeUntilARecreatedShardIsRefilledOrGivenUp(t *testing.T) {
 		accept  bool
 		want    error
 	}{
-		"nothing is done":      {nil, false, errNotRefilled},
-		"its keys return":      {&Options{Hashes: Hashes{lost}}, false, nil},
-		"all keys return":      {&Options{}, false, nil},
-		"some keys return":     {&Options{Match: []string{"key1*"}}, false, errNotRefilled},
-		"some hashes return":   {&Options{Hashes: Hashes{{First: lost.First, Last: lost.Last - 1}}}, false, errNotRefilled},
-		"the loss is accepted": {nil, true, nil},
+		"nothing is done":        {nil, false, errNotRefilled},
+		"its keys return":        {&Options{Hashes: Hashes{lost}}, false, nil},
+		"all keys return":        {&Options{}, false, nil},
+		"some keys return":       {&Options{Match: []string{"key1*"}}, false, errNotRefilled},
+		"some hashes return":     {&Options{Hashes: Hashes{{First: lost.First, Last: lost.Last - 1}}}, false, errNotRefilled},
+		"a stranger's keys come": {&Options{}, false, errNotRefilled},
+		"the loss is accepted":   {nil, true, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			place, shards := Dir(t.TempDir()), commandtest.NewCluster(int(sampleSpec.Shards))
@@ -56,6 +58,9 @@ func TestNoBackupIsWholeUntilARecreatedShardIsRefilledOrGivenUp(t *testing.T) {
 			must(t, err)
 			if total, _ := m.Total(); total.Keys != 100 {
 				t.Errorf("the newest whole backup has %d keys", total.Keys)
+			}
+			if strings.Contains(name, "stranger") {
+				m.Cluster.ID++
 			}
 			if c.restore != nil {
 				_, err = m.Restore(t.Context(), from, shards, Keep, *c.restore)

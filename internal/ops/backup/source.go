@@ -121,12 +121,14 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 		err = r.consult(ctx, homes.([]cluster.ShardID))
 	}
 	var undecided error
+	var recreated bool
 	if err == nil {
 		err = r.tryReplicas(ctx, shard, false, func(m *cluster.Machine, at moment) (err error) {
 			file, err = copyFrom(m, at, func(state replica.State) (committed []wire.TxnID, err error) {
 				if err := r.accept(at, &state); err != nil {
 					return nil, err
 				}
+				recreated = state.Config.Recreated()
 				if undecided = r.consult(ctx, homesOf(&state)); undecided != nil {
 					r.awaited.Store(shard, homesOf(&state))
 				}
@@ -140,6 +142,8 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 			return err
 		})
 	}
+	// A node of release 0.8 does not say, and no shard is refilled while there is one.
+	file.Emptied = file.Emptied || (recreated && r.cluster.Format() < cluster.Format7)
 	file.Undecided = err == nil && undecided != nil
 	if err = cmp.Or(err, undecided); err != nil {
 		err = fmt.Errorf("copy shard %d: %w", shard, err)
