@@ -16,6 +16,8 @@ const (
 	anchorFill = cluster.StandbyFill
 	// anchorCeiling is the multiple of a spot machine's share that it takes at most, since it follows all their writes.
 	anchorCeiling = 8
+	// Anchors have gathered on a machine that holds gatheredBy times what one in another zone does.
+	gatheredBy = 2
 )
 
 // anchoredWithout reports whether a voter stays on an on-demand machine, besides some members.
@@ -71,10 +73,10 @@ func (f *fleet) takesAnchor(m *machine, s *shard) bool {
 	return m.takes(s.bytes, anchorFill) && float64(m.weight) < anchorCeiling*f.meanWeight
 }
 
-// anchor returns the best move of a lazy voter to an on-demand machine, for a shard at rest that has none there.
+// anchor returns the best move of a lazy voter to an on-demand machine, for a shard at rest that has none there, or else that of its anchor.
 func (p *Planner) anchor(s *shard) (best gain) {
-	if slices.ContainsFunc(s.nodes, func(m *machine) bool { return m.OnDemand }) {
-		return best
+	if i := slices.IndexFunc(s.nodes, func(m *machine) bool { return m.OnDemand }); i >= 0 {
+		return disperse(p, s, i)
 	}
 	for i, from := range s.nodes {
 		if !s.votes(i) || s.seated(from) || p.fleet.mightLeadUntrusted(s, from) {
@@ -92,6 +94,31 @@ func (p *Planner) anchor(s *shard) (best gain) {
 		}
 		if best.class == none || g.spread > best.spread || (g.spread == best.spread && g.beats(best)) {
 			best = g
+		}
+	}
+	return best
+}
+
+// disperse returns a move of an anchor away from where they have gathered. It may crowd a zone's six copies, if one step of another then mends that.
+func disperse(p *Planner, s *shard, anchor int) (best gain) {
+	from := s.nodes[anchor]
+	if !s.votes(anchor) || from.guest || s.squats(anchor) || len(p.fleet.awaited) > 0 || p.fleet.mightLeadUntrusted(s, from) {
+		return best
+	}
+	for _, g := range p.fleet.groups {
+		for _, to := range g.takers {
+			if !g.onDemand || from.weight <= gatheredBy*(to.weight+2*s.weight()) {
+				break
+			}
+			o := s.opening(only(anchor), false, cluster.ReplicationFactor)
+			o.anchor = true
+			move := gain{step{class: levelling, order: o.order(to, s.idOf(anchor))}, forBalance, o.spreadGained(from, to), float64(from.weight - to.weight)}
+			if move.spread >= 0 || !move.beats(best) || o.asVoter(to) > o.asVoter(from) || !p.fits(to, s, &o) {
+				continue
+			}
+			if mender := menderAfter(p, s, anchor, to, move.spread); mender != nil && mender != to && !s.seated(mender) {
+				best = move
+			}
 		}
 	}
 	return best

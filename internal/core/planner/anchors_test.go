@@ -114,7 +114,7 @@ func TestAReplacementEndsTheWaitForAnAnchor(t *testing.T) {
 }
 
 // A zone loses a pool, so that its on-demand machine is every shard's second place there. The pool then returns.
-func TestOpenBugAnchorsStayInOneZone(t *testing.T) {
+func TestAnchorsLeaveTheZoneInWhichTheyHaveGathered(t *testing.T) {
 	t.Parallel()
 	m := settled(t, anchoredDozen)
 	m.reclaim(30*time.Second, m.pool(0)...)
@@ -123,7 +123,8 @@ func TestOpenBugAnchorsStayInOneZone(t *testing.T) {
 	m.join(0, 2)
 	m.run(time.Minute)
 	m.settle(4 * time.Hour)
-	if skew := peak(m.onDemand(), used); skew > 2 {
-		t.Skipf("expected to fail: one on-demand machine has %.1f times its share (journal/bugs/anchors-gather.md)", skew)
-	}
+	atMost(t, "the fullest on-demand machine over the mean", peak(m.onDemand(), used), 2)
+	atMost(t, "shards without an anchor", m.layout.shards-m.anchored(), 0)
+	atMost(t, "shards without a standby", m.withoutStandby(), 0)
+	m.checkWhole(t)
 }

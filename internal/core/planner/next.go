@@ -360,6 +360,9 @@ func (p *Planner) move(s *shard, member int, before class) (g gain) {
 	}
 	g.order = opening.order(to, s.idOf(member))
 	g.spread, g.gap = opening.spreadGained(from, to), s.gapFrom(from, from.weight-p.fleet.burdenBeside(from, to))
+	if opening.anchor && to.weight > from.weight { // any other copy mends the spread first, or this would undo disperse
+		g.gap = -math.MaxFloat64
+	}
 	switch {
 	case safe == reliefUrgency:
 		g.class = repair

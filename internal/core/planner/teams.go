@@ -202,18 +202,28 @@ func (p *Planner) keepsSpread(s *shard, member int, seat *machine, gained int) b
 	if gained >= 0 || len(p.fleet.awaited) > 0 || seat.group.zone != s.nodes[member].group.zone {
 		return gained >= 0
 	}
+	mender := menderAfter(p, s, member, seat, gained)
+	return mender != nil && !s.seated(mender)
+}
+
+// menderAfter foresees the step that would follow a machine's taking a member's place. If that
+// wins back the spread that the first has lost, it returns the machine that then gives way.
+func menderAfter(p *Planner, s *shard, member int, to *machine, gained int) *machine {
 	after := *s
 	after.nodes, after.config = slices.Clone(s.nodes), s.config.Next()
 	put := func(i int, m *machine) {
 		after.nodes[i], after.config.Members[i].Node, after.config.Members[i].Pool = m, m.ID, m.Pool
 	}
-	if at := s.position(seat); at >= 0 {
+	if at := s.position(to); at >= 0 {
 		put(at, s.nodes[member])
 	}
-	put(member, seat)
+	put(member, to)
 	mend := p.improvement(&after, classes)
 	if mend.action == wire.Promote {
 		mend.spread *= votersFirst
 	}
-	return mend.class != none && mend.spread+gained >= 0 && !s.seated(p.fleet.byID[after.config.Member(mend.replica).Node])
+	if mend.class == none || mend.spread+gained < 0 {
+		return nil
+	}
+	return p.fleet.byID[after.config.Member(mend.replica).Node]
 }
