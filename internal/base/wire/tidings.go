@@ -43,6 +43,8 @@ type Tidings struct {
 	Needy  bool    `cbor:",omitempty"`
 	// Wants are the room that its rescues wait for on the receiver's machines.
 	Wants []Shortage `cbor:",omitempty"`
+	// Engaged are the machines, of any cell, that fetch first copies of its shards while more of those wait.
+	Engaged []cluster.NodeID `cbor:",omitempty"`
 }
 
 // HistoryOf returns that of one of the Held.

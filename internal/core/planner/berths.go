@@ -89,6 +89,28 @@ func (n *neighbours) takeWants(t *wire.Tidings) {
 	}
 }
 
+// engaged lists the machines that are fetching first copies.
+func (f *fleet) engaged() (ids []cluster.NodeID) {
+	for _, m := range slices.Concat(f.machines, f.guests) {
+		if m.queued(0).copies > 0 {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// engage has another cell's first copies close windows to all that is less urgent, as this one's do, until that cell's next tidings.
+// A shard changes its planner with its first copy, so no one queue has both it and those that still wait.
+func (f *fleet) engage(t *wire.Tidings) {
+	for _, m := range slices.Concat(f.machines, f.guests) {
+		if slices.Contains(t.Engaged, m.ID) {
+			m.engagedBy, m.engagedUntil = t.Cell, f.now+tidingsFor
+		} else if m.engagedBy == t.Cell {
+			m.engagedUntil = 0
+		}
+	}
+}
+
 // groupAbroad returns the group of the guests at a site.
 func (f *fleet) groupAbroad(at site) *group {
 	i := slices.IndexFunc(f.abroad, func(g *group) bool { return g.site == at })

@@ -67,6 +67,9 @@ type machine struct {
 	// refusals counts the copies that it turned down in a row.
 	refusals   int
 	avoidUntil time.Duration
+	// Until engagedUntil it takes only first copies, since those of the cell engagedBy wait for it.
+	engagedUntil time.Duration
+	engagedBy    cluster.CellID
 	// noticed is when the planner heard of its notice, and pacedAt when it was last told its pace.
 	noticed cluster.Millis
 	pacedAt time.Duration

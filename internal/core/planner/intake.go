@@ -88,7 +88,7 @@ func (f *fleet) ready(m *machine) bool {
 // open reports whether a machine's window has room for a copy of some urgency. A routine copy also takes a place in the
 // window of its source. After a wave those are a few machines of one zone, and a queue at one would leave the others idle.
 func (f *fleet) open(m *machine, s *shard, safe int) bool {
-	open := f.ready(m) && !m.swamped(m.queued(safe))
+	open := f.ready(m) && !m.swamped(m.queued(safe)) && (safe == 0 || f.now >= m.engagedUntil)
 	if !open || safe < cluster.ReplicationFactor {
 		return open
 	}

@@ -81,6 +81,9 @@ func (n *neighbours) tell(cell cluster.CellID, ask bool) {
 		Ask: ask, Partial: !p.informed(), Strays: n.strays, Sought: soughtChildren(p), Fit: p.handover.fit, Doomed: p.handover.staying == 0,
 		Needy: p.handover.inNeed() || p.queue.due[rescue] > 0, Berths: p.fleet.berths(cell, n.heard(cell) && n.cells[cell].needy), Wants: p.fleet.wants(cell),
 	}
+	if p.queue.firstCopies > 0 {
+		t.Engaged = p.fleet.engaged()
+	}
 	for _, s := range p.shards {
 		if s.known() && (s.home == cell || slices.Contains(s.childHomes, cell)) {
 			if t.Held = append(t.Held, n.holding(s)); s.config.Revivals != nil || s.config.Rebuilt() {
@@ -172,6 +175,7 @@ func (n *neighbours) Hear(t *wire.Tidings) {
 	if n.rule(t.Cell, ruling); asks {
 		n.tell(t.Cell, false)
 	}
+	p.fleet.engage(t)
 	if n.takeWants(t); from.punctual {
 		n.takeBerths(t)
 	}

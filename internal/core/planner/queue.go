@@ -37,6 +37,8 @@ type queue struct {
 	due [classes]int
 	// undated counts the due promotions that have no deadline, since a voter is gone already.
 	undated int
+	// firstCopies counts the copies that wait only for a window, for shards of which none is safe.
+	firstCopies int
 	// backlog is the weight of the repairs that are yet to be ordered.
 	backlog float64
 	// sent lists the orders that may be under way, oldest first.
@@ -123,6 +125,8 @@ func (q *queue) count(t ticket, sign int) {
 	}
 	if t.needy != nil {
 		t.needy.want(t.claim, sign)
+	} else if t.group != nil && t.Safe == 0 {
+		q.firstCopies += sign
 	}
 	if t.group != nil {
 		t.group.waiting[t.class] += float64(sign) * t.weight
