@@ -6,10 +6,10 @@
 
 **Cause.** The learner was to replace a voter that had no notice. Just as it had its copy another voter got one, and the learner was dropped, and added again on the same machine for that voter.
 
-**Fix.** None.
+**Fix.** None. The planner drops it because the leader would give it the place of the voter that it names, so both must change.
 
 **What else was tried.** Nothing.
 
 **Cost.** None.
 
-**Test.** The check of every seed. Seed 675 draws another run since appends carry a floor, so its expected failure is gone.
+**Test.** `TestOpenBugANoticeBeginsARoutineCopyAgain`, and the check of every seed.

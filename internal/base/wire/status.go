@@ -84,6 +84,8 @@ type MachineStatus struct {
 	// Standbys counts those of its replicas that are standbys.
 	Standbys int      `json:"standbys"`
 	Received Received `json:"received"`
+	// Bygone means that it is fenced, and would otherwise have been forgotten.
+	Bygone bool `json:"-" cbor:"bygone,omitempty"`
 }
 
 // Trouble says what ails a shard, and why it is not yet mended.

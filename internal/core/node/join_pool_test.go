@@ -84,3 +84,21 @@ func TestAMachineThatWaitsForItsCellSaysSoAndOutlivesItsSeeds(t *testing.T) {
 		t.Error("it has not joined")
 	}
 }
+
+// No machine has died, so no cell needs this one more than another.
+func TestOpenBugANewMachineWaitsLongForItsCell(t *testing.T) {
+	w := newTown(t)
+	w.startCells(2, cluster.Format7)
+	w.pass(20 * time.Second)
+	seed := w.nodes[6].Self()
+	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	options := Options{Machine: cluster.Machine{Addr: "new", Pool: seed.Pool, Formats: cluster.BuildFormats}, Seeds: []string{seed.Addr}, Memory: budget.ForNode(32 << 20)}
+	n, err := New(options, env, disk.Contents{}, w.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.nodes = append(w.nodes, n)
+	if w.pass(10 * time.Second); n.host == nil {
+		t.Skip("expected to fail: it has no cell after 10 s (journal/bugs/newcomer-waits-for-its-cell.md)")
+	}
+}

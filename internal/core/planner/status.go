@@ -175,7 +175,7 @@ func (p *Planner) Status() *wire.CellStatus {
 				standbys = 0
 			}
 			status.Machines = append(status.Machines, wire.MachineStatus{
-				Machine: m.Machine.Machine, Silent: m.silent(),
+				Machine: m.Machine.Machine, Silent: m.silent(), Bygone: m.Fenced && m.silent() && p.now-m.SilentSince > longestWait,
 				Replicas: m.replicas, Standbys: standbys, Leaders: m.leaders, Bytes: m.bytes - m.queued(cluster.ReplicationFactor).bytes, Load: max(m.load, 0),
 				Room: m.roomInAll(), DiskFree: m.diskFree, Received: m.received, Incoming: m.queued(cluster.ReplicationFactor).copies,
 			})

@@ -56,8 +56,8 @@ func (s *Status) SumPools(sizing Sizing) []Pool {
 	var ops float64
 	poolsOf := map[cluster.CellID]map[cluster.PoolID]bool{} // those in which a cell has a machine that stays
 	for _, m := range s.Machines {
-		if m.Fenced && m.Pool == "" {
-			continue // it was known only by its id
+		if m.Bygone || (m.Fenced && m.Pool == "") {
+			continue // only its id is of any use
 		}
 		name := cluster.PoolID(strings.ToValidUTF8(string(m.Pool), "\uFFFD"))
 		p, seen := byName[name]

@@ -150,3 +150,13 @@ func TestAMachineIsWantedForACellThatIsShortOfPools(t *testing.T) {
 		t.Errorf("with three machines in each pool, %s are wanted", got)
 	}
 }
+
+func TestAPoolWhoseMachinesWereFencedLongAgoWantsNone(t *testing.T) {
+	status := Status{Spec: cluster.Spec{Cells: 1}, Machines: []wire.MachineStatus{
+		{Machine: cluster.Machine{Pool: "lately", Fenced: true}},
+		{Machine: cluster.Machine{Pool: "long ago", Fenced: true}, Bygone: true},
+	}}
+	if pools := status.SumPools(Sizing{Fill: 0.5, Ops: 1000}); len(pools) != 1 || pools[0].Name != "lately" || pools[0].Wanted == 0 {
+		t.Errorf("the pools are %+v", pools)
+	}
+}
