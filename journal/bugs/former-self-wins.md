@@ -20,6 +20,7 @@ A planner's verdict spreads with the atlas, and each node deletes the former sel
 In the simulation the images' planner copied a former self to true machines in the half second before the verdict. So a replica refuses such a snapshot by itself.
 
 At first a revival was listed only with the next change. A former self that changed nothing then left its rows on a voter that the shard still had, in 5 of 16 simulated runs. Its first leader now lists it at once.
+A seed then had a child list revivals without end, since it went by its parent's higher term. A leader's own change now counts in any term (`TestALeaderListsItsRevivalOnceInAnyTerm`).
 
 **Cost.** About 15 bytes for each revival, in configurations, reports and routes. One is listed whenever a leader that has restarted makes the shard's next change, and a restart of all voters costs an entry. The atlas keeps up to 1,024 verdicts for each cell.
 What the former self confirmed is deleted, with an error in the log. It needs format 7, and a gateway of 0.8 that has taken a former self's route must be restarted.

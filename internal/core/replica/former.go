@@ -75,7 +75,8 @@ func owesRevival(r *Replica) bool {
 
 // noteRevival is for a configuration of some term that is being applied. If that was proposed since the start, its leader has listed any revival.
 func noteRevival(r *Replica, term uint64) {
-	if r.phase == running && r.voice.doubt == 0 && term > r.host.opened[r.shard] && r.host.Format >= cluster.Format7 {
+	fresh := term > r.host.opened[r.shard] || (r.leader != nil && term == r.leader.term)
+	if r.phase == running && r.voice.doubt == 0 && fresh && r.host.Format >= cluster.Format7 {
 		delete(r.host.opened, r.shard)
 	}
 }
