@@ -11,6 +11,8 @@
 **A loss that the fix brought.** A newcomer with no time still asked the other cells, and two such then moved their own cell an hour ahead. A model tester lost 57 of 100 sessions so (`test/faults/newcomers_bring_another_cells_time.py`).
 Cells that keep their own times now never ask each other. And they stop keeping them only once every cell is known to be near, by frames between nodes that are sure of their time.
 
+Seed 9520000018 showed a second slip. A cell that had given all its shards away was vacant, so it got no new machines, and the other grew without end. While no cell may be added, a founded one now gets them.
+
 **Cost.** After a power loss, a cell with growth off also elects only once it has heard another.
 
 **What is left.** Between cells with different times only salvaged copies cross. Those have every write, but need `recover`, which moves that shard's lifetimes by the difference. No spare copy gives way to them, since such cells take no berths.

@@ -123,6 +123,10 @@ func (u *usher) expected(m *cluster.Machine) cluster.Atlas {
 			}
 		}
 		atlas[u.Self().Cell].Pools = pools
+	} else {
+		for i := range u.spec.Cells {
+			atlas[i].Vacant = false // no cell can be added in the place of a founded one
+		}
 	}
 	for _, a := range u.sent {
 		// One at the same address has started again, with a new id.

@@ -32,6 +32,19 @@ func TestFoundedCellsRescueEachOtherWithGrowthOff(t *testing.T) {
 	})
 }
 
+// No cell may be added, so the other would grow without end.
+func TestAnEmptiedFoundedCellGetsMachinesAgain(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.mustOutlive(s.inCell(1))
+		s.pass(20 * time.Second)
+		s.supplyMissingPools()
+		if s.pass(30 * time.Second); len(s.inCell(1)) == 0 {
+			t.Fatal("the cell stays empty")
+		}
+		s.awaitHealth("with new machines", healTime)
+	})
+}
+
 // trailing returns how far a cell's running time is behind the true one.
 func (s *stage) trailing(cell cluster.CellID) (by time.Duration) {
 	machines := s.inCell(cell)
