@@ -16,4 +16,4 @@ The highest of the ten left 0 of 16, but one burst then kept a slow machine's le
 
 **Since then** a machine tells work from starving by its [processor time](../starved-machines.md#the-signal). Traffic still excuses a slow network or disk.
 
-**Test.** `TestAMachineThatAHotKeyOverloadsIsNotSlow`. What is left has no expected failure.
+**Test.** `TestAMachineThatAHotKeyOverloadsIsNotSlow`. What is left showed in 1 of 24 seeds at `39acb6bc`, and has no expected failure.

@@ -9,7 +9,9 @@
 **Fix.** None.
 
 **What else was tried.** [Ranking by the queue](../horizons.md#copies-that-take-a-third-of-the-notice), which parked more shards in the model.
+A milder form, which ranked by the queued rescues only among machines that are otherwise as good, parked a shard in 60 of the model's 432 waves, against 59 without it. It was not kept.
+The model is a poor judge here: in the three waves that were read, one shard's copies shared a source evenly. In the simulation, 900 small sieges with mixed deadlines did not show the bug at all.
 
 **Cost.** None.
 
-**Test.** The check of every siege. Seeds draw other runs as the code changes. It has no expected failure: 410 directed sieges, of 2 to 12 shards on the narrowest links that the bound allows, did not show it.
+**Test.** `TestOpenBugFirstCopiesMakeARescueLateBesideAnIdleMachine`, and the check of every siege. Seeds draw other runs as the code changes. It has no expected failure: 410 directed sieges, of 2 to 12 shards on the narrowest links that the bound allows, did not show it.

@@ -39,3 +39,32 @@ func TestOpenBugStandbysWaitForReplacementsThatHaveCome(t *testing.T) {
 		}
 	}
 }
+
+// Each copy takes 10 s. Machine 6 is rescuing a shard that has 30 s. Two others have two minutes for their first copies,
+// which go before any other on a link. Machine 7 has a hint, and is idle.
+func TestOpenBugFirstCopiesMakeARescueLateBesideAnIdleMachine(t *testing.T) {
+	r := newRig(3)
+	r.table = append(r.table, Machine{Machine: dozen.machine(7, 5)})
+	r.table[6].AtRisk = true
+	var voters []cluster.Machine
+	for i := range cluster.ReplicationFactor {
+		r.table[i].Deadline = agreed(r.now + 2*time.Minute)
+		if voters = append(voters, dozen.machine(cluster.NodeID(8+i), i)); i >= 2 {
+			voters[i].Deadline = agreed(r.now + 30*time.Second)
+		}
+		r.table = append(r.table, Machine{Machine: voters[i]})
+	}
+	r.SetMachines(r.table)
+	rescued, bytes := cluster.NewConfig(voters), 10*dozen.linkRate
+	rescued.Members, rescued.NextID = append(rescued.Members, cluster.Member{ID: 6, Node: 6, Pool: r.table[5].Pool, Replaces: 3}), 7
+	report := func(from cluster.NodeID, shards ...wire.ShardReport) {
+		r.Observe(from, &wire.Report{Seq: 1, Full: true, Shards: shards})
+	}
+	report(6)
+	report(7)
+	report(12, wire.ShardReport{Term: 1, Config: rescued, Bytes: bytes, Behind: []cluster.ReplicaID{6}})
+	report(1, wire.ShardReport{Shard: 1, Term: 1, Config: r.config, Bytes: bytes}, wire.ShardReport{Shard: 2, Term: 1, Config: r.config, Bytes: bytes})
+	if ahead := slices.DeleteFunc(r.Plan(), func(o Order) bool { return o.Node != 6 }); len(ahead) > 1 {
+		t.Skip("expected to fail: both go before the rescue (journal/bugs/rescues-queue-at-one-machine.md)")
+	}
+}
