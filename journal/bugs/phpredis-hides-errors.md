@@ -8,8 +8,9 @@
 
 **Fix.** [A lone read waits](../lone-reads-wait.md), which mends the scans and `hGetAll`. A write cannot wait for ever, so the empty `EXEC` is left, and the manual says how to check it.
 
-**What else was tried.** Nothing was built. The only other reply is a closed connection. This version sends no name of its library, so the gateway would have to close it for every client.
-That fails all other callers on a shared connection, and makes several libraries [send their writes again](resent-write-applies-twice.md).
+**What else was tried.** A mock server gave the library four replies to a pipelined `EXEC`. An error and a nil both became an empty array, with no last error. An array with an error for each command made it throw, and so did a closed connection.
+But this version sends nothing but the commands, so every client that names no library would get the same. To those, an array says that the transaction ran, and 0.8's manual promises an error.
+A close fails all other callers on a shared connection, and makes several libraries [send their writes again](resent-write-applies-twice.md).
 
 The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.py`). But there such a transaction has never applied, so this stays open.
 

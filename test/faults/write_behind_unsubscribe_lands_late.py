@@ -4,7 +4,7 @@ Their gateway is cut off for 20 s: from the nodes just before that, and from its
 A client gives up after 3 s, and closes. 10 s into the cut it confirms SET key new through another gateway. Then the gateway reaches the nodes again, but not yet its clients.
 
 Right: every key stays new. An unanswered write can overwrite a later one only for about 3 s.
-Control: the clients have no subscription, and send only the SET."""
+Control: the clients have no subscription, and send only the SET. PREFIX=__keyspace@0__: makes the channels those of events."""
 from market import *
 
 CLIENTS, CUT = 20, int(E("CUT", 20))
@@ -22,7 +22,7 @@ def story():
 
     def write(key, client):
         with client.socket, client.file:
-            client.pipeline([*([] if CONTROL else [("UNSUBSCRIBE", key)]), ("SET", key, "old")])
+            client.pipeline([*([] if CONTROL else [("UNSUBSCRIBE", E("PREFIX", "") + key)]), ("SET", key, "old")])
 
     def firewall(rules):
         system("nsenter", "--net=/run/netns/g0", "nft", rules)
@@ -30,7 +30,7 @@ def story():
     other, clients = connect("g1"), {f"cart:{i}": connect("g0") for i in range(CLIENTS)}
     for key, client in clients.items():
         save(client, {key: b"first"})
-        need(CONTROL or client("SUBSCRIBE", key)[2] == 1, "SUBSCRIBE failed")
+        need(CONTROL or client("SUBSCRIBE", E("PREFIX", "") + key)[2] == 1, "SUBSCRIBE failed")
     began = time.monotonic()
     system("nft", f"add element ip t gone {{ {market.ip['g0']} }}")
     for item in clients.items():

@@ -108,6 +108,18 @@ func TestASubscriberEndsWithItsRightToTheCommand(t *testing.T) {
 	})
 }
 
+func TestAScriptsMessageDoesNotOvertakeASubscribeAtItsGateway(t *testing.T) {
+	for _, first := range []string{"", "redis.call('incr',KEYS[1])"} {
+		for _, key := range []string{"a", "b", "c", "d", "e"} {
+			withSlowSubscriptions(t, everyExchange, func(_ *testing.T, _, dialSlow func() *peer) {
+				sub := dialSlow().block("subscribe result")
+				dialSlow().block("eval " + first + "return(redis.call('publish','result','done')) 1 " + key).expect("1")
+				sub.expect("*[$subscribe $result 1]", "*[$message $result $done]")
+			})
+		}
+	}
+}
+
 func TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway(t *testing.T) {
 	var heard int64
 	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {

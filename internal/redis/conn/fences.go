@@ -152,6 +152,15 @@ func (p *pipeline) liftFence() {
 	}
 }
 
+// fencesOnUndeclared is fencesOn for the tags that a command's scripts come to. It returns a txn.Request.Fenced.
+func (p *pipeline) fencesOnUndeclared(o *op) func(tag uint64) bool {
+	writes, joins := p.shared.fences.standing(p.fence), p.shared.joins.standing(nil)
+	if joins == nil || !o.write {
+		return writes
+	}
+	return func(tag uint64) bool { return joins(tag) || (writes != nil && writes(tag)) }
+}
+
 // fencesOn is for a new command on some tags. If other connections have fenced writes on those, it returns a way to ask whether they have ended.
 // A write also waits for the subscriptions that are being made there. A worker's read waits for those to channels with its tag:
 // Celery reads a result's key before it awaits the message, and must not miss both.
