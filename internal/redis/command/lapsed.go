@@ -9,9 +9,9 @@ import (
 // lapsedBytes is about how much of expired fields' names a scan holds at a time.
 const lapsedBytes = 64 << 10
 
-// scanPastLapsed is scan for a hash whose values and expiries both have rows, which are in the same order. It reads them
-// side by side, so an expired field needs no lookup, and its rows count as deleted ones do. No hash has enough to meet the limit on work.
-func (c *collection) scanPastLapsed(visit visitor) {
+// scanPastLapsed is scanBetween for a hash whose values and expiries both have rows, which are in the same order. It reads them
+// side by side, so an expired field needs no lookup, and its rows count as deleted ones do.
+func (c *collection) scanPastLapsed(from, end uint64, visit visitor) {
 	var names []byte
 	left, passed := c.len(), 0
 	pass := func() {
@@ -19,16 +19,16 @@ func (c *collection) scanPastLapsed(visit visitor) {
 			c.x.work--
 		}
 	}
-	for from := uint64(0); from < positions && left > 0 && c.err() == nil; {
-		to, last := uint64(positions), uint32(0)
-		c.scanRows(scorePart, from, positions, func(position uint32, name, at []byte) bool {
+	for from < end && left > 0 && c.err() == nil {
+		to, last := end, uint32(0)
+		c.scanRows(scorePart, from, end, func(position uint32, name, at []byte) bool {
 			if len(names) >= lapsedBytes && position != last {
 				to = uint64(position)
 			} else if last = position; scoreOf(at) <= score(lapsedUntil(c.x)) {
 				names = codec.AppendBytes(names, name)
 				pass()
 			}
-			return to == positions
+			return to == end
 		})
 		lapsed := codec.NewReader(names)
 		c.scanRows(valuePart, from, to, func(position uint32, name, value []byte) bool {

@@ -74,6 +74,9 @@ func TestExpiredFieldsTakeNoReadPastTheLimitOnWork(t *testing.T) {
 	s.do(repeat("hset h", "lasting# v", 300, 0, 1)...)
 	s.now = s.now.Add(time.Second)
 	s.expect("600", "eval", "return #redis.call('hkeys', KEYS[1])", "1", "h")
+	for _, count := range []string{"1", "30", "600"} {
+		s.expect(count, "eval", "return #redis.call('hrandfield', KEYS[1], ARGV[1])", "1", "h", count)
+	}
 	s.expect("1", "copy", "h", "copy")
 	s.expect("600", "hlen", "copy")
 	s.expect("*[-2 4000 -1]", "hpttl", "copy", "fields", "3", "old0", "new299", "lasting7")

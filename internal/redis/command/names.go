@@ -92,12 +92,9 @@ func (c *collection) named() part {
 
 // scan visits all the members, with a hash's values or a sorted set's scores.
 func (c *collection) scan(visit visitor) {
-	switch {
-	case c.hasDetached() || c.mostlyLapsed():
+	if c.hasDetached() || c.mostlyLapsed() {
 		c.scanRanks(0, c.len(), visit)
-	case c.rows[valuePart] > 0 && c.rows[scorePart] > 0 && c.lapsed > c.len():
-		c.scanPastLapsed(visit)
-	default:
+	} else {
 		c.scanBetween(0, positions, visit, nil)
 	}
 }
@@ -132,6 +129,8 @@ func (c *collection) scanBetween(from, to uint64, visit visitor, pass func(posit
 		}
 	}
 	switch p := c.named(); {
+	case pass == nil && c.lapsed > 0 && c.lapsed > c.len() && c.rows[valuePart] > 0 && c.rows[scorePart] > 0:
+		c.scanPastLapsed(from, to, visit)
 	case c.rows[p] > 0:
 		c.scanRows(p, from, to, live)
 	case p == scorePart:
