@@ -9,6 +9,6 @@
 **Fix.** None was built. A pop that is in the log cannot be called back when its client closes. To push the message again was weighed: other clients would see it go and return, which is a rolled-back value,
 and a client that has only closed its sending side still reads its job, so that would run twice.
 
-The same story was then played on a Valkey behind a relay, which made a write take as long, about 2 ms. Of 1,800 messages it lost 37 and 32, and the gateway 33 and 33. So the loss is the library's.
+The same story was then played on a Valkey behind a relay, which made a write take as long, about 2 ms. Of 1,800 messages it lost 37, 32 and 28, and the gateway 33, 33 and 34. So the loss is the library's.
 
 **Test.** `channels_as_on_valkey.py` compares them. `channels_loses_messages.py` is now among the terms.

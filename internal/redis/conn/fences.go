@@ -153,7 +153,7 @@ func (p *pipeline) liftFence() {
 }
 
 // fencesOnUndeclared is fencesOn for the tags that a command's scripts come to. It returns a txn.Request.Fenced.
-func (p *pipeline) fencesOnUndeclared(o *op) func(tag uint64) bool {
+func (o *op) fencesOnUndeclared(p *pipeline) func(tag uint64) bool {
 	writes, joins := p.shared.fences.standing(p.fence), p.shared.joins.standing(nil)
 	if joins == nil || !o.write {
 		return writes

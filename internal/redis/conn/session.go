@@ -118,7 +118,7 @@ func (c *session) enqueue(o op, then func()) {
 	if o.patient && c.persists() {
 		o.persists, o.ordered = true, true
 	}
-	o.behindFence = c.pipe.fencesOnUndeclared(&o)
+	o.behindFence = o.fencesOnUndeclared(c.pipe)
 	if lifted := c.pipe.fencesOn(&o); lifted != nil {
 		c.enqueueAfter(lifted, o, then)
 	} else {
