@@ -43,7 +43,7 @@ func TestRevivalMutants(t *testing.T) {
 		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "a client saw an error"),
 			edit{"core/replica/reconfigure.go", "(shutdown || !l.r.host.takenWithin(f.peer, 2*ahead))", "true"}},
 		"the last nodes to stop repair for the first": {simulated("TestNoShardIsRepairedWhileItsCellStops", "a shard has moved"),
-			edit{"core/planner/stopping.go", "return m.silent() && m.AtRisk", "return false && m.AtRisk"}},
+			edit{"core/planner/stopping.go", "return m.silent() && m.Stopping()", "return false && m.Stopping()"}},
 		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),
 			edit{"core/planner/neighbours.go", "\t\tn.denounceFormerSelves()\n", ""}},
 	} {

@@ -57,6 +57,7 @@ type laterFields struct {
 	OwnDeadline Millis `cbor:"own_deadline,omitempty"`
 	Restarted   bool   `cbor:"restarted,omitempty"`
 	Signalled   bool   `cbor:"signalled,omitempty"`
+	Stopping    bool   `cbor:"stopping,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -99,6 +100,12 @@ func (m *Machine) Signalled() bool { return m.Doomed() && m.later().Signalled }
 
 // SetSignalled is for the machine's owner.
 func (m *Machine) SetSignalled(only bool) { m.editLater(func(l *laterFields) { l.Signalled = only }) }
+
+// Stopping reports whether it is at risk since it has been told to stop with its data, and not by a cloud's hint.
+func (m *Machine) Stopping() bool { return m.AtRisk && m.later().Stopping }
+
+// SetStopping is for the machine's owner.
+func (m *Machine) SetStopping(told bool) { m.editLater(func(l *laterFields) { l.Stopping = told }) }
 
 // OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is. Older releases leave it zero.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

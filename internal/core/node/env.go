@@ -111,6 +111,8 @@ type Notice struct {
 	Reclaimed bool
 	// AtRisk is a hint that a notice may follow. The node lets it expire.
 	AtRisk bool
+	// Stopping, with AtRisk, means that the process has been told to stop with its data.
+	Stopping bool
 }
 
 // ErrFenced is the node's Err once it learns that an operator gave it up for

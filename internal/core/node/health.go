@@ -26,8 +26,8 @@ const (
 type health struct {
 	doomedAt, atRiskUntil time.Duration
 	// dated is Notice.At, and the rest are the fields of Notice with those names.
-	dated                    cluster.Millis
-	final, behind, reclaimed bool
+	dated                              cluster.Millis
+	final, behind, reclaimed, stopping bool
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// probing is when an empty write to the log began, until it is durable.
@@ -43,7 +43,7 @@ func (n *Node) Notify(notice Notice) {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
 		n.health.final, n.health.behind, n.health.reclaimed = notice.Final, notice.Behind, notice.Reclaimed
 	}
-	if notice.AtRisk {
+	if n.health.stopping = notice.Stopping; notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
 	}
 }
@@ -130,6 +130,7 @@ func (n *Node) tickHealth() {
 		}
 		n.roster.Announce(func(m *cluster.Machine) {
 			m.SetDeadline(deadline, deadline)
+			m.SetStopping(h.stopping)
 			m.SetSignalled(deadline != 0 && h.final && !h.reclaimed)
 			m.AtRisk, m.Ailing = atRisk, ailing
 		})

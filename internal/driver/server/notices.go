@@ -37,7 +37,7 @@ func (n *notices) current() (notice node.Notice, stopAt time.Time) {
 	defer n.mu.Unlock()
 	notice.AtRisk = n.atRisk || !n.restart.IsZero() // which sheds leadership and nothing else
 	notice.At, notice.Final, notice.Reclaimed = n.dated, !n.terminate.IsZero(), !n.cloud.IsZero()
-	notice.Behind = n.behind
+	notice.Behind, notice.Stopping = n.behind, !n.restart.IsZero()
 	for _, deadline := range []time.Time{n.cloud, n.terminate} {
 		if left := max(time.Until(deadline), 0); !deadline.IsZero() && (!notice.Doomed || left < notice.Left) {
 			notice.Doomed, notice.Left = true, left

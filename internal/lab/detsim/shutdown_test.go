@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // afterALoop gives every machine SIGTERM in turn, and starts all again without a reboot, but for the last one's zone.
@@ -96,8 +97,7 @@ func TestNoShardIsRepairedWhileItsCellStops(t *testing.T) {
 			w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, 12, 50*time.Millisecond
 			w.foundAndSettle()
 			for _, m := range w.running() {
-				m.hinted = true
-				w.notify(m)
+				m.process.post(func() { m.node.Notify(node.Notice{AtRisk: true, Stopping: true}) })
 			}
 			w.pass(100 * time.Millisecond)
 			before := map[cluster.ShardID][]*machine{}
@@ -114,5 +114,22 @@ func TestNoShardIsRepairedWhileItsCellStops(t *testing.T) {
 				}
 			}
 		})
+	})
+}
+
+func TestHintsForEveryMachineDelayNoRepair(t *testing.T) {
+	inFleet(t, 1, 12, 1, 16, func(w *world) {
+		w.setup.onDemand, w.setup.pools, w.setup.copyTime, w.setup.standbys = 0, 12, 50*time.Millisecond, true
+		w.foundAndSettle()
+		for _, m := range w.running() {
+			m.hinted = true
+			w.notify(m)
+		}
+		w.pass(10 * time.Second)
+		dead := w.voters(0)[4]
+		w.destroy(dead)
+		if w.pass(7 * time.Second); slices.Contains(w.ledger(0).newest().VoterNodes(), dead.id) {
+			t.Error("the dead voter has not been replaced")
+		}
 	})
 }
