@@ -1,4 +1,4 @@
-# A filled node that had been replaced kept its files
+# A filled node that has been replaced can keep its files (open)
 
 **Found by** a model-made attempt to break [the fix for filled disks](others-fill-every-disk.md).
 
@@ -10,8 +10,9 @@ A second form came with that fix: the node gives its reserve up during a pause o
 **Fix.** A node that has given its reserve up is only full, and its shards [drop it](../spare-copies.md) before the writes come. For one that stays ailing, a deletion on a full disk now passes the jobs ahead of it, and their checkpoints leave its shard out (`store/overtake.go`).
 It passes none that stores a new replica, since that may inherit its rows.
 
-**What else was tried.** Nothing.
+**What is left.** The check still failed in 2 of 15 runs. In one the tables were gone, but the node kept its log and its reserve, and a write of the manifest waited for space: only a drop spends the reserve.
+In the other the reserve was spent and 173 MB stayed. That was not traced. A checkpoint that is under way goes on writing the rows of shards that are dropped meanwhile, which may be the cause.
 
 **Cost.** None.
 
-**Test.** `test/faults/spent_then_drop.py` passes; its `REFILL=1` was not run again. `ailing_keeps_its_files.py`, and `TestADropPassesACheckpointThatTheReserveCannotHold`.
+**Test.** `test/faults/spent_then_drop.py` passes; its `REFILL=1` was not run again. `TestADropPassesACheckpointThatTheReserveCannotHold` has the part that is fixed. `ailing_keeps_its_files.py` is an expected failure.

@@ -2,7 +2,7 @@
 """Another program fills one of five disks, once. Two other nodes are paused for 8 s. MB (100) MB are written; with REFILL=1 the program fills the disk again. A sixth machine then joins.
 
 Right (storage.md): its shards replace the filled machine, which drops its replicas and gets their space back.
-Control: no pause. That is another story: see ailing_keeps_its_files.py.
+Control: no pause. That is another story, which is still open: see ailing_keeps_its_files.py.
 """
 from lib import *
 def story():
