@@ -34,7 +34,7 @@ const Format6 Format = 6
 //
 //   - the allowance of the command _page
 //   - an exchange's place within one entry's keyspace events
-//   - the count of writes in a listener's bell, an exchange's row for dropped events, and the command _unsent
+//   - the count of writes and the mark of death in a listener's bell, an exchange's row for dropped events, and the command _unsent
 //   - the turn of a published message, in its command and in its exchange's log
 //   - the messages Sequel and Pledge, and the orders that ask for a pledge
 //   - a configuration's absent nodes and owed write

@@ -118,3 +118,57 @@ func TestAConnectionsMessagesKeepTheirOrderThroughAFailover(t *testing.T) {
 		}
 	})
 }
+
+// afterADeath has a subscriber whose gateway has been dead for 25 s.
+func afterADeath(t *testing.T, play func(*depot)) {
+	inIdleDepot(t, 1, func(s *depot) {
+		s.subscribed("psubscribe news*")
+		s.gateways[1].process.pause(false)
+		s.pass(25 * time.Second)
+		play(s)
+	})
+}
+
+func TestARestartRevivesNoSubscriberThatAMessageFoundDead(t *testing.T) {
+	afterADeath(t, func(s *depot) {
+		s.ask("publish news x")
+		if s.stopAllFor(time.Second); s.ask("publish news x")[0] != "0" {
+			t.Error("it counts again")
+		}
+	})
+}
+
+func TestASplitRevivesNoDeadSubscriber(t *testing.T) {
+	afterADeath(t, func(s *depot) {
+		s.splitRoot()
+		for n := range 20 {
+			if s.ask(fmt.Sprint("publish news", n, " x"))[0] != "0" {
+				t.Fatal("it counts again")
+			}
+		}
+	})
+}
+
+func TestOpenBugARestartRevivesADeadSubscriberThatNoWriteHasMet(t *testing.T) {
+	afterADeath(t, func(s *depot) {
+		if s.stopAllFor(time.Second); s.ask("publish news x")[0] != "0" {
+			t.Skip("expected to fail: it counts again (journal/bugs/outage-counts-no-subscriber.md)")
+		}
+	})
+}
+
+func TestAConnectionsMessagesKeepTheirOrderThroughTheirGatewaysPause(t *testing.T) {
+	inIdleDepot(t, 8, func(s *depot) {
+		var got []string
+		s.subscribed("psubscribe room:*").pushed = func(v resp.Value) { got = append(got, string(v.Items[3].Text)) }
+		publisher, resume := s.newCaller(0), s.gateways[1].process.pause(false)
+		for n := range 5 {
+			publisher.do(fmt.Sprintf("publish room:%d %d;publish room:%da %d;publish unheard x", n, n, n, n), func(resp.Value) {})
+			s.pass(9 * time.Second)
+		}
+		resume()
+		if s.pass(5 * time.Second); len(got) != 10 || !slices.IsSorted(got) {
+			t.Errorf("it got %v", got)
+		}
+	})
+}

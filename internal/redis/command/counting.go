@@ -20,11 +20,18 @@ func excused(x *request, expiry cluster.Millis) bool {
 	return x.OutageSince != 0 && x.OutageSince < overdueAt(expiry) && overdueAt(expiry) <= x.Now
 }
 
+// noteDeath has a write store that verdict, which a new replica could not reach.
+func (b *bell) noteDeath(x *request) {
+	if x.Writable && x.Format >= cluster.Format7 && b.exists() && !b.dead && overdueAt(b.expiry) <= x.Now && !excused(x, b.expiry) {
+		b.dead, b.changed = true, true
+	}
+}
+
 // count sums an audience's subscribers, but for those of gateways that have died. It reports whether any bell is overdue, and whether one of those has counted.
 func (e *exchange) count(a audience) (subscribers int64, overdue, doubtful bool) {
 	for l, n := range a.all {
 		switch b := e.bellOf(l); {
-		case !b.exists():
+		case !b.exists() || b.dead:
 		case overdueAt(b.expiry) > e.x.Now:
 			subscribers += int64(n)
 		case excused(e.x, b.expiry):
@@ -49,7 +56,7 @@ func (e *exchange) countSurely(a audience) int64 {
 
 // excusedRow returns nil, unless a head is an excused bell. An image knows of no outage, so it gets a row that still counts for a while.
 func excusedRow(x *request, h *head) []byte {
-	if !h.exists() || !h.inExchange() || h.name[1] != ofBell || !excused(x, h.expiry) {
+	if !h.exists() || !h.inExchange() || h.name[1] != ofBell || !excused(x, h.expiry) || bellIn(*h).dead {
 		return nil
 	}
 	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.kind), h.stamp, uint64(x.Now.Add(bellLife-countedLife+ListenEvery))), h.payload)

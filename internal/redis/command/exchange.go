@@ -128,7 +128,17 @@ type bell struct {
 	head
 	listener       Listener
 	latest, serial uint64
-	changed        bool
+	// dead means that a write has found its gateway so, since its last renewal.
+	dead, changed bool
+}
+
+func bellIn(h head) *bell {
+	b, r := &bell{head: h}, codec.NewReader(h.payload)
+	if b.latest = r.Uint(); r.More() {
+		b.serial = r.Uint()
+	}
+	b.dead = r.More()
+	return b
 }
 
 func openExchange(x *request, hash uint64) *exchange {
@@ -152,11 +162,9 @@ func (e *exchange) load(name ...byte) head {
 func (e *exchange) bellOf(l Listener) *bell {
 	at, known := slices.BinarySearchFunc(e.bells, l, func(b *bell, l Listener) int { return cmp.Compare(b.listener, l) })
 	if !known {
-		b := &bell{head: e.load(binary.BigEndian.AppendUint64([]byte{ofBell}, uint64(l))...), listener: l}
-		r := codec.NewReader(b.payload)
-		if b.latest = r.Uint(); r.More() {
-			b.serial = r.Uint()
-		}
+		b := bellIn(e.load(binary.BigEndian.AppendUint64([]byte{ofBell}, uint64(l))...))
+		b.listener = l
+		b.noteDeath(e.x)
 		e.bells = slices.Insert(e.bells, at, b)
 	}
 	return e.bells[at]
@@ -239,7 +247,9 @@ func (e *exchange) commit() error {
 	}
 	for _, b := range e.bells {
 		if b.changed {
-			if b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest); b.serial != 0 {
+			if b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest); b.dead {
+				b.payload = codec.AppendUints(b.payload, b.serial, 1)
+			} else if b.serial != 0 {
 				b.payload = codec.AppendUints(b.payload, b.serial)
 			}
 			e.x.saveUntil(&b.head, b.expiry)

@@ -183,7 +183,7 @@ func listen(x *request, args Args) error {
 	if t.Checked && (news.Whole || t.Serial == 0) { // otherwise the gap shows again, in case this reply is lost
 		news.Serial = b.serial + 1
 	}
-	b.serial = news.Serial
+	b.serial, b.dead = news.Serial, false
 	if b.exists() && (!r.More() || x.random().IntN(tidyChannels) == 0) {
 		e.trim(b.expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
 		e.tidy()

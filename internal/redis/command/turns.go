@@ -15,6 +15,8 @@ import (
 const (
 	// OrderPatience is how far an exchange may lag before its messages lose their place among those of others.
 	OrderPatience = 3 * time.Second
+	// TurnSpan is how far back a Turn goes. As a rule, each listener has heard of older messages by a renewal.
+	TurnSpan = ListenEvery + 2*time.Second
 	// mostShardExchanges bounds those of shard channels that a Turn names.
 	mostShardExchanges = 16
 	turnMark           = "\x00\xff"
@@ -77,7 +79,7 @@ func (p *Publisher) WithTurn(spec *Spec, args Args, id uint64, now time.Duration
 		if v.exchange >= Exchanges {
 			sharded++
 		}
-		return v.exchange == exchange || now-v.followedAt > OrderPatience || (v.exchange >= Exchanges && sharded > mostShardExchanges)
+		return v.exchange == exchange || now-v.followedAt > TurnSpan || (v.exchange >= Exchanges && sharded > mostShardExchanges)
 	})
 	word := codec.AppendUints(append(make([]byte, 0, 24+3*len(p.recent)), turnMark...), id, p.sent)
 	for _, v := range p.recent {

@@ -201,7 +201,7 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 }
 
 func (f *feed) read() {
-	f.busy, f.wrote, f.calls = true, false, f.calls+1
+	f.busy, f.wrote, f.calls, f.calledAt = true, false, f.calls+1, f.hub.options.Mono()
 	f.call(router.Call{Body: f.HearBody()}, func(reply []byte) bool {
 		news, err := command.ReadNews(reply)
 		if err == nil {
@@ -224,7 +224,7 @@ func (f *feed) write() {
 	}
 	stays, saved, began := len(f.topics) > 0, false, f.hub.options.Mono()
 	f.busy, f.wrote, f.known, f.changed = true, true, f.known && stays, fifo.Drop(f.changed, len(topics))
-	if f.calls++; !f.known {
+	if f.calls, f.calledAt = f.calls+1, began; !f.known {
 		f.Serial = 0
 	}
 	f.call(router.Call{Write: true, Body: f.ListenBody(interests, stays)}, func(reply []byte) bool {
@@ -278,6 +278,7 @@ func (f *feed) take(news *command.News) {
 		f.dropped = news.Dropped
 	}
 	f.settle()
+	f.hub.findOverdue()
 	audiences := map[*topic][]*member{}
 	for _, m := range news.Messages {
 		f.deliver(m, audiences)
@@ -286,19 +287,28 @@ func (f *feed) take(news *command.News) {
 		}
 	}
 	if f.rung = f.Heard != news.Latest; !f.rung {
-		f.caughtUp, f.lagging = f.calls, false
+		f.caughtUp, f.caughtUpAt, f.lagging, f.overdue = f.calls, f.calledAt, false, false
 	}
 	f.hub.passOn()
+}
+
+// allMembers yields them in no order.
+func (f *feed) allMembers(yield func(*member) bool) {
+	for _, t := range f.topics {
+		for e := t.members.Front(); e != nil; e = e.Next() {
+			if m, _ := e.Value.(*member); !yield(m) {
+				return
+			}
+		}
+	}
 }
 
 // cutOff is for a gap, which may have had messages for some members.
 func (f *feed) cutOff(concerned func(*member) bool) {
 	var all []*subscription
-	for _, t := range f.topics {
-		for e := t.members.Front(); e != nil; e = e.Next() {
-			if m, _ := e.Value.(*member); concerned(m) {
-				all = append(all, m.subscription)
-			}
+	for m := range f.allMembers {
+		if concerned(m) {
+			all = append(all, m.subscription)
 		}
 	}
 	slices.SortFunc(all, byAge)

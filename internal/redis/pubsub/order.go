@@ -11,9 +11,13 @@ import (
 // One connection's messages are saved in the order sent, but their exchanges are heard at different moments. So a subscriber's
 // letter is held until the other exchanges that its command.Turn names, and at which that subscriber listens, have been read anew.
 // Any earlier message has then come, and those of one publisher go on by their numbers. Each exchange's order is kept too.
+// A Turn names only recent messages, so a feed that has not been heard since is overdue, and is awaited in any case.
 
 // mostPublishers bounds those that are remembered. To forget one only costs reads.
 const mostPublishers = 1 << 14
+
+// lookEvery is how often, at most, overdue feeds are looked for.
+const lookEvery = time.Second
 
 // sorter is a Hub's part in that.
 type sorter struct {
@@ -23,7 +27,13 @@ type sorter struct {
 	heldOf map[uint64][]*held
 	// holding are the feeds with held messages, and prompted those that must take a step.
 	holding, prompted []*feed
-	ticking           bool
+	// overdue are the feeds that were found so. The next look for them is at lookAt. Spell counts the times that there have been any.
+	overdue wait
+	lookAt  time.Duration
+	spell   int
+	// clock advances by ticks, so the gateway's own standstill uses up no patience.
+	clock   time.Duration
+	ticking bool
 }
 
 // sorting is a feed's part.
@@ -31,6 +41,10 @@ type sorting struct {
 	held []*held
 	// calls counts its reads and writes. CaughtUp is the last that left nothing to hear, and needed the last that is awaited.
 	calls, caughtUp, needed uint64
+	// calledAt and caughtUpAt are when the first two of those began.
+	calledAt, caughtUpAt time.Duration
+	// overdue means that it has been found so, since then.
+	overdue bool
 	// lagging means that nothing waits for it until it answers again.
 	lagging bool
 }
@@ -40,8 +54,15 @@ type held struct {
 	// number is zero if it has no Turn.
 	publisher, number uint64
 	letters           []Letter
-	since             time.Duration
-	awaited           []reading
+	wait
+	// behindOverdue means that it waits for those feeds too.
+	behindOverdue bool
+}
+
+// wait is for some calls, since a time of the sorter's clock.
+type wait struct {
+	awaited []reading
+	since   time.Duration
 	// partial means that an earlier message may be at an exchange which is not awaited.
 	partial bool
 }
@@ -54,9 +75,57 @@ type reading struct {
 
 func (r reading) done() bool { return r.caughtUp >= r.call || r.hub.feeds[r.Exchange] != r.feed }
 
+// over reports whether each call is done, or has been given up on.
+func (w *wait) over(clock time.Duration) bool {
+	for ; len(w.awaited) > 0; w.awaited = w.awaited[1:] {
+		if r := w.awaited[0]; !r.done() {
+			if !r.lagging && clock-w.since < command.OrderPatience {
+				return false
+			}
+			r.lagging, w.partial = true, true
+		}
+	}
+	return true
+}
+
+// readAnew has a feed make a call that has yet to begin.
+func (f *feed) readAnew() reading {
+	if f.needed <= f.calls {
+		f.needed, f.hub.prompted = f.calls+1, append(f.hub.prompted, f)
+	}
+	return reading{f, f.needed}
+}
+
+// findOverdue comes before any messages are sorted.
+func (h *Hub) findOverdue() {
+	now, none := h.options.Mono(), h.overdue.over(h.clock)
+	if now < h.lookAt {
+		return
+	}
+	var found []*feed
+	h.lookAt = now + lookEvery
+	for _, f := range h.feeds {
+		if f.known && !f.overdue && h.lookAt-f.caughtUpAt > command.TurnSpan {
+			found = append(found, f)
+		}
+	}
+	if none && len(found) > 0 {
+		h.spell, h.overdue.since = h.spell+1, h.clock
+	}
+	slices.SortFunc(found, func(a, b *feed) int { return cmp.Compare(a.Exchange, b.Exchange) })
+	for _, f := range found {
+		f.overdue, h.overdue.awaited = true, append(h.overdue.awaited, f.readAnew())
+		for m := range f.allMembers {
+			m.subscriber.spell = h.spell
+		}
+	}
+}
+
 // sort files a message's letters, or holds them.
 func (f *feed) sort(turn command.Turn, letters []Letter) {
 	h, m := f.hub, held{}
+	anyOverdue := len(h.overdue.awaited) > 0
+	m.partial = anyOverdue
 	m.publisher, m.number = turn.Place()
 	heard := h.heardUpTo[m.publisher]
 	for exchange, number := range turn.Earlier {
@@ -70,7 +139,9 @@ func (f *feed) sort(turn command.Turn, letters []Letter) {
 		h.noteHeard(&m)
 	}
 	for _, l := range letters {
-		if s := l.to.subscriber; s.all[l.to.subscription] && (len(s.held) > 0 || slices.ContainsFunc(m.awaited, func(r reading) bool { return s.listensAt(r.feed) })) {
+		s := l.to.subscriber
+		behind := anyOverdue && s.spell == h.spell && len(s.members) > 1
+		if m.behindOverdue = m.behindOverdue || behind; s.all[l.to.subscription] && (behind || len(s.held) > 0 || slices.ContainsFunc(m.awaited, func(r reading) bool { return s.listensAt(r.feed) })) {
 			s.held[l], m.letters = true, append(m.letters, l)
 		} else {
 			s.fileIfWanted(l)
@@ -90,15 +161,12 @@ func (m *held) await(f *feed, letters []Letter) {
 		m.partial = true
 		return
 	}
-	if f.needed <= f.calls {
-		f.needed, f.hub.prompted = f.calls+1, append(f.hub.prompted, f)
-	}
-	m.awaited = append(m.awaited, reading{f, f.needed})
+	m.awaited = append(m.awaited, f.readAnew())
 }
 
 func (f *feed) hold(m held) {
 	h := f.hub
-	if m.since, f.held = h.options.Mono(), append(f.held, &m); len(f.held) == 1 {
+	if m.since, f.held = h.clock, append(f.held, &m); len(f.held) == 1 {
 		h.holding = append(h.holding, f)
 	}
 	if others := h.heldOf[m.publisher]; m.number != 0 {
@@ -123,41 +191,36 @@ func (h *Hub) passOn() {
 		shift(&h.prompted).step()
 	}
 	for moved := len(h.holding) > 0; moved; {
-		now := h.options.Mono()
 		moved = false
 		for _, f := range h.holding {
-			for len(f.held) > 0 && h.isDue(f.held[0], now) {
+			for len(f.held) > 0 && h.isDue(f.held[0]) {
 				h.letGo(shift(&f.held))
 				moved = true
 			}
 		}
 	}
-	if h.holding = slices.DeleteFunc(h.holding, func(f *feed) bool { return len(f.held) == 0 }); len(h.holding) > 0 && !h.ticking {
+	if h.holding = slices.DeleteFunc(h.holding, func(f *feed) bool { return len(f.held) == 0 }); (len(h.holding) > 0 || !h.overdue.over(h.clock)) && !h.ticking {
 		h.ticking = true
 		h.later(rest, func() {
-			h.ticking = false
+			h.ticking, h.clock = false, h.clock+rest
 			h.passOn()
 		})
 	}
 }
 
 // isDue is for the first message that a feed holds. A write that was given up can be saved out of turn, so no wait is for ever.
-func (h *Hub) isDue(m *held, now time.Duration) bool {
+func (h *Hub) isDue(m *held) bool {
 	if m.number == 0 {
 		return true
 	} else if h.heardUpTo[m.publisher] >= m.number-1 {
-		m.awaited, m.partial = nil, false
+		m.awaited, m.partial, m.behindOverdue = nil, false, false
 	}
-	for ; len(m.awaited) > 0; m.awaited = m.awaited[1:] {
-		if r := m.awaited[0]; !r.done() {
-			if !r.lagging && now-m.since < command.OrderPatience {
-				return false
-			}
-			r.lagging, m.partial = true, true
-		}
+	if !m.over(h.clock) || (m.behindOverdue && !h.overdue.over(h.clock)) {
+		return false
 	}
+	m.behindOverdue = false
 	h.noteHeard(m)
-	return h.heldOf[m.publisher][0] == m || now-m.since >= 2*command.OrderPatience
+	return h.heldOf[m.publisher][0] == m || h.clock-m.since >= 2*command.OrderPatience
 }
 
 func (h *Hub) letGo(m *held) {

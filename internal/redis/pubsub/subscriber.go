@@ -40,6 +40,8 @@ type Subscriber struct {
 	mail []Letter
 	// held is the mail that waits for its turn.
 	held map[Letter]bool
+	// spell is the last sorter.spell in which one of its feeds was overdue.
+	spell int
 	// early is the mail of subscriptions that the client has not been told of yet, and all that has followed that from the same
 	// exchanges or publishers, which earlyAt has. Backlog is the bytes of all kinds of mail.
 	early   []Letter

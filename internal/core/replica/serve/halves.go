@@ -21,7 +21,7 @@ func (l *Ledger) Halve(d *entry.Division, index uint64) Ledger {
 }
 
 // Halve leaves a shard the lower half of its hashes, and gives a new one the upper half's rows that the disk may lack.
-func (s *Shard) Halve(child *Shard) { child.recent.Top = s.Shed(child.span) }
+func (s *Shard) Halve(child *Shard) { child.recent.Top, child.outage = s.Shed(child.span), s.outage }
 
 // Shed is Halve, but returns those rows.
 func (s *Shard) Shed(upper rows.Span) *rows.Layer {
