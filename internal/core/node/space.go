@@ -76,10 +76,12 @@ func (s *space) spare() int64 {
 // margin lies between being full and taking no more snapshots, so that no snapshot stops writes.
 func (s *space) margin() int64 { return max(s.used+s.spare(), 0) / marginsInSpace }
 
-// limit returns how many bytes of replicas the node would hold at rest. The use of a disk swings
-// by a checkpoint's worth, a third of the reserve, and writes must fit at the top of that too.
+// swing is how much the use of a disk varies by itself: a checkpoint's worth.
+func (s *space) swing() int64 { return s.reserve() / 3 }
+
+// limit returns how many bytes of replicas the node would hold at rest. Writes must fit at the top of a swing too.
 func (s *space) limit() int64 {
-	return s.used + min(s.spare(), s.diskSpare()-s.reserve()/3) - s.margin()
+	return s.used + min(s.spare(), s.diskSpare()-s.swing()) - s.margin()
 }
 
 // room returns how many bytes of snapshots the node would take now. They may be of one
@@ -108,6 +110,8 @@ func (s *space) keepsCutsFor() time.Duration {
 	if s.now.Mono >= s.cutsFreedBy {
 		if short {
 			s.shortUntil = s.now.Mono + shortLately
+		} else if s.diskSpare() > s.margin()+s.swing() {
+			s.shortUntil = 0
 		}
 		s.shortAnyway = s.now.Mono < s.shortUntil
 	}

@@ -137,3 +137,16 @@ func TestOnlyAMachineThatIsFullAnywayKeepsABackupsSnapshots(t *testing.T) {
 		}
 	}
 }
+
+func TestARelievedMachineLetsNoBackupFillIt(t *testing.T) {
+	n, d := fetchingNode(t, nil), &diskWith{}
+	n.env.Disk = d
+	for _, d.free = range []int64{leastReserve - 1, 2 * leastReserve} {
+		n.now.Mono += time.Second
+		n.space.keepsCutsFor()
+	}
+	n.space.cutsFreedBy, d.free = n.now.Mono+releaseTime, leastReserve-1
+	if kept := n.space.keepsCutsFor(); kept != 0 {
+		t.Errorf("it keeps the snapshots for %v", kept)
+	}
+}
