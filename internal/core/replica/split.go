@@ -40,7 +40,7 @@ func halve(r *Replica, at wire.LogEnd, d *entry.Division) *Replica {
 	h, config := r.host, r.state.Config
 	r.applyNormal(&raftpb.Entry{Index: &at.Index, Term: &at.Term, Data: d.Changes})
 	s := State{
-		Format: stateFormat, Life: r.state.Life | r.voice.doubt&blankBit, Replica: r.ID(), Hard: disk.HardState{Term: at.Term, Commit: at.Index},
+		Format: stateFormat, Life: r.state.Life&^blankBit | partingOf(r).doubt&blankBit, Replica: r.ID(), Hard: disk.HardState{Term: at.Term, Commit: at.Index},
 		Applied: at.Index, AppliedTerm: at.Term, Config: config, Admissions: r.state.Admissions, Ledger: r.state.Ledger.Halve(d, at.Index), Hollow: r.state.Hollow, Relic: r.state.Relic,
 	}
 	if config.Member(r.ID()) == nil {
