@@ -15,7 +15,6 @@ Their checks are in `test/faults/terms.txt`. They show the term, so they fail, a
 | `recover` cannot vouch without a condition | The survivor's peers died, or recovered the shard without it and then died | Yes. The plan now states the condition |
 | Disks drop synced data | The write was dropped, or never came | Yes |
 | `cjson` text depends on order | Two orders are stored already | Only as a choice: one order would break stored texts. It is a difference from Valkey, and no loss |
-| [Django Channels loses a message](bugs/channels-loses-messages.md) | The close of a popping client is on its way, or it still reads | Yes. A Valkey that answers as late loses as many |
 | A copy needs time and room | None. Bytes that no lasting disk has received are gone | Yes. Where some machine had both and the shard is lost all the same, it is a known issue |
 | The promise is about pools | None. Five voters in three zones put two in one, and three are left after it | Yes, for five voters in three zones |
 | A shard needs a way to its majority | The others are dead, or cut off and serving | Yes |

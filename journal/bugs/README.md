@@ -4,57 +4,61 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 ## Open
 
+- [With five spot pools, all anchors stay on one on-demand machine](anchors-stay-on-one-machine.md)
+- [A backup made a fleet full that had just been relieved](backup-fills-a-relieved-fleet.md)
 - [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
 - [Celery's `get()` hung, since a message overtook its `SUBSCRIBE`](changes-of-subscriptions-queue.md)
-- [Django Channels loses more messages than on Valkey when consumers end](channels-loses-messages.md)
-- [`PUBSUB CHANNELS` fails at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
+- [Django Channels loses messages when consumers end, as on a distant Valkey](channels-loses-messages.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
-- [redis-py cannot `publish()` on the cluster port](cluster-publish-refused.md)
+- [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
+- [A signal just after a start killed the process, or was lost](early-signal.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
 - [An export could crash Redis 7.2](export-crashes-older-servers.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
-- [Files that lacked keys were imported as whole](files-with-keys-missing.md)
-- [A filled node that has been replaced keeps its files](filled-node-keeps-its-files.md)
-- [`recover` confused a follow, and left shards shut for good](follow-across-a-recovery.md)
+- [A filled node that has been replaced can keep its files](filled-node-keeps-its-files.md)
+- [A flag of the source's service lifts the fence at a restart](flag-lifts-the-fence.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
-- [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
 - [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
-- [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
-- [A fleet with full disks cannot be backed up beside transactions](full-fleet-has-no-backup.md)
+- [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
+- [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
-- [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
+- [Two machines can move a cell's time on, and end lifetimes early](lifetimes-end-early.md)
+- [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
+- [A newcomer took a waiter's job, and waiters got theirs out of order](newcomer-takes-a-waiters-job.md)
+- [A new machine waits up to 18 s for its cell](newcomer-waits-for-its-cell.md)
+- [A notice with no `Date` header was heeded late, or days early](notice-without-a-date-header.md)
+- [Offers of salvages crowded out the rescue, and half of the shards were lost](offers-jam-the-rescue.md)
+- [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
 - [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
+- [After an outage, `PUBLISH` and `PUBSUB` miscount subscribers](outage-counts-no-subscriber.md)
 - [A cell of two machines does not survive an orderly stop and a reboot](parked-pair-reboots.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
-- [A password that worked alone was refused beside another](password-beside-another.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
+- [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
+- [`recover` had shards that it did not name drop a confirmed transaction](recover-drops-a-confirmed-transaction.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
-- [A backup that is resumed after `recover` is called whole](resume-after-recover-is-whole.md)
 - [TIME went back between scripts](script-time-goes-back.md)
 - [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
-- [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
-- [socket.io loses and swaps events](socket-io-loses-order.md)
-- [A stray key's expiry ends the follower](stray-expiry-ends-follower.md)
-- [`--successor` does not move go-redis or redis-py](successor-does-not-move.md)
-- [A long title in a password file is a password](title-is-a-password.md)
-- [Tokens outlast their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
+- [Standbys wait for a replacement that has already come](standbys-await-an-early-replacement.md)
+- [A cell that was emptied by `SIGTERM` stayed unavailable](stopped-cell-never-says-it-is-vacant.md)
+- [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
+- [The defaults of the chart, the package and the module could lose data](unsafe-defaults-of-deployments.md)
 - [Seven failing seeds were never traced](untraced-seeds.md)
-- [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
-- [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
-- [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
+- [Images from before an upgrade had the true shards deleted](verdict-on-the-true-shard.md)
+- [A pause of their gateway ends Celery's and RQ's workers](workers-quit-at-a-paused-gateway.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
 ## Terms of the guarantees
@@ -69,6 +73,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 - [`test/ablation/build` failed](ablation-build.md)
 - [A restart took an added cell's anchors for good, and two cells' anchors filled the room for rescues](anchors-across-cells.md)
+- [Anchors gathered in one zone, and stayed there](anchors-gather.md)
 - [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
 - [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](attempt-outlasts-its-hold.md)
 - [Transactions that waited for an unavailable shard kept a hot key from everyone](away-shard-blocks-hot-key.md)
@@ -90,6 +95,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Voters that fell behind caught up slowly](catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
 - [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
+- [`PUBSUB CHANNELS` failed at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
 - [The simulation's check of expiry omitted the 50 ms that the manual allows](check-omits-a-believed-clock.md)
 - [The simulation's check of reach omitted a documented exception](check-omits-an-exception.md)
 - [The simulation expected a leader of a shard that rightly waited](checker-and-unwritten-shards.md)
@@ -97,17 +103,21 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Many `CLIENT LIST`s kept new clients waiting](client-list-holds-up.md)
 - [Clocks that went back and were mended ended lifetimes early](clocks-back-then-mended.md)
 - [Clocks that jumped ahead together deleted live keys](clocks-jump-together.md)
+- [A closed pipeline's scripts overwrote a later write of an undeclared key](closed-pipeline-of-scripts-lands-late.md)
 - [A closed connection's write overwrote a later script's](closed-write-overtakes-a-script.md)
+- [redis-py could not `publish()` on the cluster port](cluster-publish-refused.md)
 - [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
 - [`import --from` dropped white space beside a comma in a file's name](comma-in-file-name.md)
 - [A transaction that committed as its shard parked kept its locks](commit-as-a-shard-parks.md)
 - [A confirmed transaction lost one shard's half](commit-drops-its-half.md)
 - [One `CONFIG GET` stalled a gateway's other clients](config-get-stalls-gateway.md)
+- [A copied folder of release 0.8 passed for the newest backup](copied-folder-passes-for-the-newest.md)
 - [A rescue waited behind a copy that could never be installed](copy-for-an-earlier-replica.md)
 - [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
 - [The only new copy crashed, and lacked the writes that were confirmed during its fetch](copy-lacks-the-writes-of-its-fetch.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
 - [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
+- [A cut-over passed over servers that did not answer](cut-over-passes-silent-servers.md)
 - [A cut-over brought back a large hash's expired fields](cut-over-revives-expired-fields.md)
 - [A cut-over exited 0 without having shown that the sides are equal](cut-over-without-proof.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
@@ -123,13 +133,14 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`spotkv-disk` formatted a disk of another model](disk-of-another-model.md)
 - [Overwrites or a bulk load filled every disk for good](disks-filled-for-good.md)
 - [Django started an empty session when a read failed](django-blank-cart.md)
+- [Django blanked carts at a gateway's orderly stop](django-blanks-at-sigterm.md)
 - [The documents contradicted each other in 15 places](documents-contradict.md)
+- [A doomed member kept a lasting machine out of its pool](doomed-member-bars-its-pool.md)
 - [The repeat of a MULTI whose token was in doubt got a plain ERR](doubted-multi-says-bad-row.md)
 - [`drain` called a machine empty while it voted](drain-ends-early.md)
 - [A drain called a machine empty that held another history's copies](drain-misses-kept-copies.md)
 - [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
 - [Dropped keyspace events left their subscribers connected](dropped-events-go-untold.md)
-- [A signal just after a start killed the process, or was lost](early-signal.md)
 - [An empty cell that died stopped every rollout](empty-cell-blocks-rollouts.md)
 - [Recovered shards and restored clusters sent no keyspace events](event-setting-lost.md)
 - [Keyspace events were lost in silence beside many patterns](events-lost-beside-patterns.md)
@@ -144,23 +155,30 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A far notice kept a machine empty after a near one was withdrawn](far-notice-sticks.md)
 - [A fence held up reads of other tags, and its own reads were slow to fail](fence-too-wide.md)
 - [Fenced machines that returned served old values and confirmed writes that vanished](fenced-cell-returns.md)
+- [A pool whose machines were fenced wanted one for good](fenced-pool-is-wanted-for-good.md)
 - [A fenced machine whose seed was dead never joined again](fenced-stranded.md)
 - [recover said falsely that no saved write was missing](fenced-voter-vouches.md)
 - [A field that expired and was written again had no `hexpired` event](field-expiry-untold.md)
 - [Repairs took the room of rescues and of writes](fifth-copies-take-the-room.md)
+- [Files that lacked keys were imported as whole](files-with-keys-missing.md)
 - [A finished restore asked for a rerun that was then refused](finished-job-says-incomplete.md)
 - [A flapping machine got its leaders back each time](flapping-machine.md)
 - [`INCRBYFLOAT` read other numerals than Valkey, and a script could call `UNWATCH`](float-increments.md)
 - [A restore did not notice a flush that was given up, or had begun before it](flush-cut-short.md)
+- [`recover` confused a follow, and left shards shut for good](follow-across-a-recovery.md)
 - [The source counted the follower as a replica](follower-counts-as-a-replica.md)
 - [The follower copied stray keys, waited on a dead link, and ended at a large key](follower-strays-stalls-and-stops.md)
 - [The follower left its source for a stranger, an old master or another cluster](follower-takes-another-server.md)
+- [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
 - [A cell that had been drained got no shards back](former-guest-stays-draining.md)
 - [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
+- [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
+- [A helping cell made further copies while first ones waited](further-copies-before-first-ones.md)
 - [A log that was damaged while the node was empty dropped all later writes](gap-on-empty-node.md)
 - [Commands across tags took a gateway to three times its memory](gateway-holds-images.md)
 - [`SCAN` and `DBSIZE` took a gateway past its memory](gateway-own-replies.md)
+- [The gateways' secret could change hidden rows, and take another's replies](gateways-secret-reached-too-far.md)
 - [On GKE the chart's nodes were killed before they parked](gke-kills-after-15-s.md)
 - [Go client: a cancelled write overwrote a later one](go-client-cancel.md)
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](go-client-hold.md)
@@ -173,6 +191,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
 - [A machine that waited for its cell blamed its seeds, and never joined if they went](held-machine-is-told-nothing.md)
 - [Short of memory, a gateway started writes whose close was hidden](hidden-close-without-memory.md)
+- [The gateway's own token made plain commands fail or hang](hidden-token-refuses-commands.md)
 - [Shards were lost beside machines with a hint or a later notice](hinted-machines-take-nothing.md)
 - [A busy shard never got its standby back](hot-standby.md)
 - [Transactions on two hot keys collapsed to zero under a small overload](hot-transactions-collapse.md)
@@ -200,6 +219,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [The leader of a busy shard never handed over](leader-never-hands-over.md)
 - [Older, renewed and imported lifetimes had no timely event](lifetimes-without-alarms.md)
+- [A lifted fence returned at the source's restart](lifted-fence-returns.md)
 - [A transaction's locks counted against no limit](locks-take-no-room.md)
 - [A lost or stuck reader of the log stopped a cell](log-reader-gone.md)
 - [Other clients' unread replies blanked Django's sessions](lone-read-refused-for-memory.md)
@@ -212,7 +232,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A pattern or key that is not UTF-8 was misread](match-binary-pattern.md)
 - [An MGET across shards gave nil for a key that existed](mget-misses-a-deletion.md)
 - [Plain MGETs took locks and failed, if anybody deleted other keys](mget-takes-locks.md)
-- [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
+- [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Rails kept stale values](mset-across-tags.md)
 - [A new gateway did not use a voter in another cell](new-gateway-ignores-the-anchor.md)
 - [A change of leader in a wave stopped writes for a whole copy](new-leader-stops-writes.md)
@@ -252,6 +272,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`PUBSUB` denied a subscriber while its exchange was parked](parked-shard-counts-no-subscriber.md)
 - [An announced wave cost hundreds of shards their majority](parking-too-late.md)
 - [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
+- [A password that worked alone was refused beside another](password-beside-another.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
 - [A worker found an id before its order](pipeline-out-of-order.md)
 - [One cut link to the planner ended repair](planner-link-cut.md)
@@ -277,6 +298,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
 - [A reload of the users ended a gateway with one script twice in an open MULTI](reload-in-a-multi-ends-gateway.md)
+- [The last nodes to stop moved shards into one zone](repairs-while-a-cell-stops.md)
 - [The repeat of an order did not get its first reply](repeats-got-other-replies.md)
 - [A replaced anchor deleted the only copy that stayed](replaced-anchor-deletes-last-copy.md)
 - [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
@@ -292,6 +314,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A restore took the oldest backup of a series](restore-guesses-the-oldest-backup.md)
 - [A restore of over seven days ended by saying that the cluster was flushed](restore-outlasts-seals.md)
 - [A restore parted tokens from their keys](restore-parts-tokens-from-keys.md)
+- [A backup that was begun or resumed after `recover` was called whole](resume-after-recover-is-whole.md)
 - [`--resume` never began again beside a dead voter](resume-beside-a-dead-voter.md)
 - [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
 - [A removed password went on working, and guesses were not slowed](revoked-password.md)
@@ -330,8 +353,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The simulation expected a write to be served just after a recovery](seed-write-just-after-a-recovery.md)
 - [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
 - [An incremental backup inherited a damaged file, and exited with 0](series-inherits-damage.md)
+- [A replica that had been set aside bore a child without a vote](set-aside-parent-bears-a-blank-child.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
+- [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [A zero in a script had the wrong sign](sign-of-zero.md)
 - [`SIGTERM` near a notice's deadline was withdrawn with the notice](sigterm-after-a-notice.md)
 - [In an outage the silent machines were shown as empty](silent-machines-look-empty.md)
@@ -345,20 +370,25 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A slow prepare kept a sound shard's key locked for a whole hold](slow-prepare-keeps-lock.md)
 - [Cold reads or the sweep made sound machines ailing](slow-work-taken-for-a-hung-disk.md)
 - [`SLOWLOG` showed other clients' values](slowlog-shows-values.md)
+- [socket.io loses and swaps events](socket-io-loses-order.md)
 - [A machine that had been full was sent a shard again and again](spare-copy-given-up-again.md)
 - [One stale seed made recover roll back a healthy cluster](stale-seed-recover.md)
 - [A machine that was off during the upgrade lowered the format](stale-table-stops-transactions.md)
+- [A standby made large writes miss their hold](standby-delays-large-writes.md)
 - [Building a standby filled the voters' disks](standby-fills-disk.md)
 - [A standby in a lost voter's pool kept its shard on four voters](standby-in-a-lost-voters-pool.md)
 - [A half-built standby started again when it was called up](standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](standbys-undone.md)
+- [The status counted shards as unavailable while the planner changed](status-during-a-change-of-planner.md)
 - [A shard was lost in a wave while its only staying voter was fetching a copy](staying-voter-still-fetching.md)
 - [A script across tags that took one step on each of many collections was never served](step-on-each-of-many.md)
 - [`SIGUSR1` to all at once left some nodes without a stop record](stop-at-once-leaves-no-record.md)
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
 - [One late machine of an old release stopped every upgraded node](straggler-stops-the-fleet.md)
+- [A stray key's expiry ended the follower](stray-expiry-ends-follower.md)
 - [A `SUBSCRIBE` swapped the messages of one tag](subscribe-reorders-a-tag.md)
 - [A recovery lost a subscription in silence](subscription-lost-in-a-recovery.md)
+- [`--successor` did not move go-redis or redis-py](successor-does-not-move.md)
 - [ioredis lost a `WATCH`, tore a `MULTI` or stayed with the successor at a gateway's restart](successor-ioredis.md)
 - [node-redis lost a `WATCH`, tore a `MULTI` or changed database at a move](successor-node-redis.md)
 - [The last writes die if the only survivor crashes just behind them](survivor-crashes-within-the-lead.md)
@@ -366,10 +396,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Doomed voters stopped waiting for the machine that stays](survivors-written-off.md)
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
-- [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [Three failing seeds of `92107043`, and seven that cannot be replayed](three-failing-seeds.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
+- [A long title in a password file was a password](title-is-a-password.md)
 - [A refusal used up a token](token-spent-by-a-refusal.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
 - [A trace's `PREEMPTED` counted as stopped](trace-words.md)
@@ -385,27 +415,38 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The tests of datagrams failed by chance](udp-port-taken-in-tests.md)
 - [A restore took a failed, torn backup for whole](unconfirmed-backup-restores.md)
 - [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
+- [A cell waited for ever for children that a recovery had undone](undone-child-in-another-cell.md)
 - [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
+- [Tokens outlasted their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](unmetered-parsing.md)
 - [On an unordered connection, a script with an undeclared key applied twice, or was never answered](unordered-script-runs-twice.md)
 - [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
 - [A standby that its leader could not reach was called up](unreachable-standby.md)
 - [Sound nodes were unready after a large drain](unready-after-a-drain.md)
-- [The defaults of the chart, the package and the module could lose data](unsafe-defaults-of-deployments.md)
 - [`UNSUBSCRIBE` hid a gap](unsubscribe-hides-a-gap.md)
+- [`UNSUBSCRIBE` ends before the events of confirmed writes have come](unsubscribe-hides-lost-events.md)
 - [An upgrade ended before a new cell's nodes had their turn](upgrade-forgets-a-new-cell.md)
 - [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
 - [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
 - [A later waiter took the first one's job, and `XREAD +` skipped entries](waiters-out-of-turn.md)
+- [Commands that waited through an outage outlasted their rights](waiting-commands-outlast-their-rights.md)
+- [One waiting worker kept a list's other waiters asleep](waiting-worker-blocks-its-line.md)
+- [A worker's waiting write overwrote a confirmed one, 20 s later](waiting-write-lands-long-after.md)
 - [Demotion and parking answered writes that no survivor had](waiting-writes-let-go.md)
+- [One filled disk made its pool want hundreds of machines](wanted-after-a-filled-disk.md)
 - [`WATCH` erased keys of a cluster that follows a Redis](watch-erases-followed-keys.md)
 - [`WATCH` of many absent keys took seconds](watch-many.md)
+- [After `recover`, `EXEC` applied though its watched key had been written](watch-survives-recover.md)
 - [`EXEC` ran though its commands found a watched key expired](watched-key-expires-in-exec.md)
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](wide-transactions-collapse.md)
 - [A write over many keys never ended while others wrote to some of them](wide-write-starves.md)
 - [Connections without a password stopped those with one](without-password.md)
+- [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
+- [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
+- [A write behind a waiting `UNSUBSCRIBE` overwrote a confirmed one, 20 s later](write-behind-unsubscribe-lands-late.md)
 - [Doomed voters saved writes that the last survivor never got](writers-outrun-the-survivor.md)
+- [`XREAD` with several `$` returned half of a transaction](xread-sees-half-a-transaction.md)
 - [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](zero-with-a-tail.md)
 - [After a zone's loss, prompt replacements all missed one cell](zone-replaced-in-wrong-cells.md)
 - [One notice put three voters in a zone, and the shard was called healthy](zones-across-cells.md)

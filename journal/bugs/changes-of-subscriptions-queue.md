@@ -1,4 +1,4 @@
-# Celery's `get()` hung, since a message overtook its `SUBSCRIBE`
+# Celery's `get()` hung, since a message overtook its `SUBSCRIBE` (open in part)
 
 **Found by** a model tester, on real processes of `92107043`.
 

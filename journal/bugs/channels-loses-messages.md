@@ -1,4 +1,4 @@
-# Django Channels loses messages when consumers end, as on a distant Valkey
+# Django Channels loses messages when consumers end, as on a distant Valkey (open in part)
 
 **Found by** a model tester, on real processes of `92107043`.
 

@@ -1,4 +1,4 @@
-# A fleet with full disks could not be backed up beside transactions
+# A fleet with full disks could not be backed up beside transactions (open in part)
 
 **Found by** a model tester, on real processes.
 

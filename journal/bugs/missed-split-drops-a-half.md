@@ -1,4 +1,4 @@
-# A member that missed a split gave up the upper half too early
+# A member that missed a split gave up the upper half too early (open in part)
 
 **Found by** reading, as a limit of the design. A [model-made review](../review-of-splits.md) then scripted it, and a model tester lost 130 of 200 keys on real processes (`test/faults/d4_missed_split_drops_a_half.py`).
 

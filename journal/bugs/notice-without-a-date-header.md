@@ -1,4 +1,4 @@
-# A notice with no `Date` header was heeded late, or days early
+# A notice with no `Date` header was heeded late, or days early (open in part)
 
 **Found by** model-made readings of the [fix for clocks that are back](notice-while-clocks-are-back.md).
 

@@ -1,4 +1,4 @@
-# Offers of salvages crowded out the rescue, and half of the shards were lost
+# Offers of salvages crowded out the rescue, and half of the shards were lost (open in part)
 
 **Found by** a model tester, on real processes (`test/faults/offers_jam_the_rescue.py`).
 

@@ -1,4 +1,4 @@
-# `recover` had shards that it did not name drop a confirmed transaction
+# `recover` had shards that it did not name drop a confirmed transaction (open in part)
 
 **Found by** a model tester, on real processes.
 
@@ -14,3 +14,4 @@ Only a second saved round before each answer could tell them apart. That would s
 **Cost.** One more question to every machine. Nodes of 0.8 tell of none.
 
 **Test.** `TestAPlanNamesTheSoundShardsWhoseTransactionsItMayDrop`, and `test/faults/recover_drops_confirmed_transaction.py`.
+`recover_drops_a_sound_shards_part.py` shows what is left.

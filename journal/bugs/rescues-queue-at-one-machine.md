@@ -14,4 +14,4 @@ The model is a poor judge here: in the three waves that were read, one shard's c
 
 **Cost.** None.
 
-**Test.** `TestOpenBugFirstCopiesMakeARescueLateBesideAnIdleMachine`, and the check of every siege. Seeds draw other runs as the code changes. It has no expected failure: 410 directed sieges, of 2 to 12 shards on the narrowest links that the bound allows, did not show it.
+**Test.** `TestOpenBugFirstCopiesMakeARescueLateBesideAnIdleMachine`, and the check of every siege. Seeds draw other runs as the code changes. 410 directed sieges, of 2 to 12 shards on the narrowest links that the bound allows, did not show it.

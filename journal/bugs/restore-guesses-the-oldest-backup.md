@@ -10,7 +10,7 @@
 **Fix.** The prefix is cleaned once, and links count. No command trusts a listing that lacks the file `series`, or that the server cut short.
 Each folder has a label with its number and cluster. A restore goes down from the highest folder, and passes only over those that are unfinished. It stops at a broken link, a lost manifest or a wrong label. It prints the folder that it reads, and the others that it could have.
 
-**Limit.** Folders of 0.8 have an empty label, so a copy of one under a higher number still passes for the newest. Nothing shows a newest folder that was deleted whole.
+**Limit.** Nothing shows a newest folder that was deleted whole.
 
 **Not traced.** In one of 75 runs of the check after the fix, the first restore exited with 1. The check did not keep the reason then, and now prints it.
 

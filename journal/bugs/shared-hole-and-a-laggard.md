@@ -1,4 +1,4 @@
-# A shard stayed down with one hole in four replicas, and the fifth behind
+# A shard stayed down with one hole in four replicas, and the fifth behind (open in part)
 
 **Found by** a model, in the simulation, while it wrote `TestAMendWaitsForASourceThatIsBehind`.
 

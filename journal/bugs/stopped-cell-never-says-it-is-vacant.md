@@ -1,4 +1,4 @@
-# A cell that was emptied by `SIGTERM` stayed unavailable
+# A cell that was emptied by `SIGTERM` stayed unavailable (open in part)
 
 **Found by** a model tester, on real processes.
 

@@ -1,4 +1,4 @@
-# The defaults of the chart, the package and the module could lose data
+# The defaults of the chart, the package and the module could lose data (open in part)
 
 **Found by** model testers, by reading and from a Terraform plan. None was seen on a real cloud.
 

@@ -1,4 +1,4 @@
-# Images from before an upgrade had the true shards deleted
+# Images from before an upgrade had the true shards deleted (open in part)
 
 **Found by** a model tester of the [fix for former selves](former-self-wins.md), on real processes. That fix caused it, and no release has it.
 
@@ -14,3 +14,4 @@ A split that a later version of the shard lacks is a dispute too.
 **Cost.** Such snapshots, once they have elected, stop sound shards until an operator switches them off. In an upgraded cluster that holds for any snapshot from before a shard's first revival.
 
 **Test.** `TestHistoriesThatPartedUnlistedAreOnlyDisputed`, `TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped`, `test/faults/images_from_before_an_upgrade_win.py` and `former_self_outlasts_four_revivals.py`.
+`images_halt_sound_shards.py` shows what is left.

@@ -15,3 +15,26 @@ Model testers who had not written the changes read them. All were as strict as b
 | `replaceOnDemand` | It no longer draws a seed that has yet to join |
 | The older backup in `test/upgrade` | It is ended at its first refusal, so the lack of a manifest says little |
 | `TestRealLossIsNoticed` | No gateway outlives the rollback any more |
+
+`carryLargeValue` has its first limit again.
+
+## A later reading
+
+Two more model readers went through the changes after `54543f47`, those from `dfca947` to `92107043`, and `awaitEmptyQueues`. The second ran no test. Nothing from `dfca947` to `92107043` is looser.
+
+| What was looser | Now |
+|---|---|
+| `awaitEmptyQueues` let every node keep spilled log while any anchor was awaited | It allows none. The waiters' seeds first outlast that wait |
+| `former_self_outlasts_four_revivals` played its milder story, and no longer overflowed the list | It plays the first, with ten restarts |
+| `channels_loses_messages` and `expiry_events_queue_by_shard` had left `open.txt` without a fix | They are back |
+| `recover_drops_confirmed_transaction` excused the shards that a plan names, and `images_from_before_an_upgrade_win` a halt | Their first demands stand in two checks on `open.txt` |
+| `TestASpareCopyHasTheLastWritesAtTheDeadline` only planned its recovery, and had a shorter copy | It carries it out. The longer copy is an expected failure |
+| The test of a worker's write at a paused gateway was inverted, since that write overwrote confirmed ones. Its pause grew to 20 s | It has one of 4 s too. The first demand stands in `workers_quit_at_a_paused_gateway` |
+
+These stay looser:
+
+- `successor_does_not_move` has no case for redis-py, which does the same on Valkey.
+- The plant "a salvaged copy follows the log across a recovery" is gone. Its guard stays for recoveries by 0.8, and no test needs it.
+- `notifyDated` hands the node what the driver would find out of its clock, and does not bound the time left as that does.
+- The successor of `TestAParkedExchangeDeniesNoSubscriber` sets the outage by hand.
+- In `cut_over_misses_a_promoted_replica` the replica has a file of settings, and `restore_hashes_after_two_recoveries` allows a partial backup. Both are only set-up.

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """As former_self_wins.py: six imaged machines are drained into six others, every key is overwritten, and the images elect behind a cut.
 
-There their shards split, and then they are switched off. The true nodes go through five rolling restarts, each followed by two drains that are cancelled.
+There they are drained in turn, and restarted ten times, which is more than a configuration lists. Then the cut heals.
+With the argument `ours` their shards split instead, and they are switched off. The true nodes go through five rolling restarts, each followed by two drains that are cancelled.
 The cut heals, and the six are switched on again, with live seeds.
-With the argument `theirs` nothing splits and no true node restarts. The images' machines are drained in turn instead, and restarted six times.
 
 Right: 30 s after the cluster has reached them, every gateway serves the values that the true shards confirmed.
 If the status says that there are two histories, that holds once the images are stopped, and no wrong value is read before.
@@ -47,14 +47,14 @@ def story():
     start(*old)
     m.gate("g1")
     time.sleep(8)
-    if "theirs" in sys.argv:
+    if "ours" not in sys.argv:
         drain(old, old * 2)
-        for i in range(6):
+        for i in range(10):
             if not CONTROL:
                 m.kill(*old)
                 start(*old)
             time.sleep(3)
-            drain(old, [old[i], old[i - 3]])
+            drain(old, [old[i % 6], old[i % 6 - 3]])
     else:
         save(m.client("g1"), {f"load{i}": os.urandom(2000) for i in range(400)})
         need(within(60, lambda: m.status(seeds=m.addresses(old))["shards"]["total"] > 9), "nothing split")

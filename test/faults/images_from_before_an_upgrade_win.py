@@ -71,6 +71,7 @@ def story():
     time.sleep(30)
     if "two histories" in m.health():
         say("halted:", m.health())
+        expect(not os.environ.get("NO_OPERATOR"), "sound shards have halted")
         replies = m.client(m.gates[0], "impatient").pipeline([("GET", key) for key in keys])
         expect(all(reply == b"new" or isinstance(reply, Err) for reply in replies), "a halted shard gave an overwritten value")
         m.kill(*[name for name in old if m.running(name)])

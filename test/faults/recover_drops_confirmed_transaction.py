@@ -33,7 +33,8 @@ def play():
                 fleet.restart(name)
         else:
             need((done := fleet.command("recover", "--all-silent", "--accept-data-loss")).returncode == 0, done.stderr)
-            named = {int(n) for n in re.findall(r"(?:Rebuild|Recreate|Release) shard (\d+)", done.stdout)}
+            excuses = "Rebuild|Recreate" if os.environ.get("ONLY_LOST") else "Rebuild|Recreate|Release"
+            named = {int(n) for n in re.findall(rf"(?:{excuses}) shard (\d+)", done.stdout)}
             say(*re.findall("Release.*", done.stdout))
         need(within(60, fleet.healthy), fleet.health())
         client = client if fleet.running("gateway") else fleet.gateway()

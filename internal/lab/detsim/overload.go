@@ -258,13 +258,12 @@ func (s *stage) floodWithLargeWrites() {
 	s.traffic.resting = false
 }
 
-// awaitEmptyQueues requires an idle cluster to give back all that its work took. The log is kept while an anchor is awaited.
+// awaitEmptyQueues requires an idle cluster to give back all that its work took.
 func (w *world) awaitEmptyQueues() {
 	var holder string
 	if !w.await(time.Minute, func() bool {
-		keepsLog := slices.ContainsFunc(w.shards(), w.awaitsAnchor)
 		for _, m := range w.running() {
-			if u := m.node.Stats().Memory; u.Waiting != 0 || u.Unsaved != 0 || u.Spooling != 0 || (u.Spilled != 0 && !keepsLog) || u.Remembered > int(w.setup.memory().Remembered) {
+			if u := m.node.Stats().Memory; u.Waiting != 0 || u.Unsaved != 0 || u.Spooling != 0 || u.Spilled != 0 || u.Remembered > int(w.setup.memory().Remembered) {
 				holder = fmt.Sprintf("%s has %+v", m.name, u)
 				w.pass(100 * time.Millisecond)
 				return false

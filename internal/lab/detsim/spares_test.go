@@ -101,6 +101,9 @@ func losesTheLastWrites(t *testing.T, count uint64, copyTime time.Duration) (los
 				s.pass(operatorDelay)
 				from := s.planRecovery(0)[0].Rebuild.Replica
 				lost = entryID{from.LastIndex, from.LastTerm}.before(s.ledger(s.shard).acked)
+				if !lost {
+					s.mustRecoverWhole(t)
+				}
 			})
 		})
 	}

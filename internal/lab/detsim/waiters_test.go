@@ -98,6 +98,7 @@ func (s *depot) play() {
 	for _, c := range s.callers {
 		c.hangUp()
 	}
+	s.awaitStandbys()
 	s.awaitEmptyQueues()
 	for _, g := range s.gateways {
 		if f := s.fronts[g.process]; f != nil && !s.await(hold, func() bool { return !f.shared.Listening() }) {

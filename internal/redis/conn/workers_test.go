@@ -132,7 +132,8 @@ func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
 
 // Nobody has sounded its client meanwhile, whose close may have been lost.
 func TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway(t *testing.T) {
-	for _, read := range []bool{false, true} {
+	for i, pause := range []time.Duration{4 * time.Second, 4 * time.Second, 20 * time.Second, 20 * time.Second} {
+		read := i%2 == 1
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 1, Options{})
 			s := w.dialAs("redis-py")
@@ -140,7 +141,7 @@ func TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway(t *testing.T) {
 			w.refusals = 1
 			s.send("incr rq:n", "get rq:n", "incr other")
 			w.run(100 * ms)
-			time.Sleep(20 * time.Second)
+			time.Sleep(pause)
 			w.refusals = 0
 			s.pauseReader(false)
 			if w.run(10 * time.Second); w.dial().ask("exists rq:n other") != "0" {
