@@ -43,15 +43,18 @@ func lostOnThinLinks(t *testing.T, linkRate int, wave func(w *world, holders []*
 	return lost
 }
 
+// On the widest of these links, the rescue may get through even beside an offer from every replica.
 func TestOffersDoNotJamTheRescue(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	if lost := lostOnThinLinks(t, 200_000, func(w *world, holders []*machine) {
-		for _, m := range holders {
-			w.doom(m, shortNotice)
+	for _, linkRate := range []int{200_000, 150_000, 100_000} {
+		if lost := lostOnThinLinks(t, linkRate, func(w *world, holders []*machine) {
+			for _, m := range holders {
+				w.doom(m, shortNotice)
+			}
+		}); lost > 0 {
+			t.Fatalf("at %d bytes a second, %d shards have no copy", linkRate, lost)
 		}
-	}); lost > 0 {
-		t.Errorf("%d shards have no copy", lost)
 	}
 }
 
