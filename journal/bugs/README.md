@@ -23,6 +23,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A filled node that has been replaced can keep its files](filled-node-keeps-its-files.md)
 - [A flag of the source's service lifts the fence at a restart](flag-lifts-the-fence.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
+- [A former self still wins once its first revival has left the list](former-self-outlasts-its-revivals.md)
 - [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
 - [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
 - [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)

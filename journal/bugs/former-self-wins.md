@@ -1,4 +1,4 @@
-# A revived shard that splits, or changes its members, beats the true one (open below format 7)
+# A revived shard that splits, or changes its members, beats the true one (open in part)
 
 **Found by** a model tester, who tried the [fix for moved shards](old-disks-of-a-moved-shard.md) on real processes. `92107043` has it too.
 

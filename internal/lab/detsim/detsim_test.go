@@ -71,7 +71,7 @@ var hazards = []string{
 	badBlockRead, badBlockReplaced, badBlockMended, patchLacking, mendOverWrites, largeValueCarried, servedByDetour, disksFilled, garbageMade,
 	onDemandReplaced, addressesSwapped, straddles, handedOver,
 	lossAfterRecovery, repeatedRecovery, expiryUnderOverload, lifetimeAtWakening, expiryUnderSlew, fastVotersCutOff,
-	standbyPromoted, standbyBuilt, standbysToggled, standbyLost, standbyCalledEarly, standbyPromotedAgain, standbyBesideParking,
+	standbyPromoted, standbyBuilt, standbysToggled, standbyLost, standbyCalledEarly, standbyPromotedAgain, standbyBesideParking, laggardOrdered,
 	orphanedPrepare, rescueOwed, lastCopyOwed, rolledOut, hintedFleet, distantNotice, tightDisks,
 	shardSplit, splitMissed, hollowLeft, bornDoubtful,
 	twoVotersRestored, threeVotersRestored, movedVotersRestored, cellRestored,
