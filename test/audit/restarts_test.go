@@ -45,13 +45,16 @@ func TestRestartsNeedNoOperator(t *testing.T) {
 }
 
 // All machines lose power, and then again with two of them coming back on old disks.
+// A disk from before its machine held a shard counts as gone, and the shard must then wait. Five spot machines each hold every shard throughout.
 func TestPowerLostEverywhere(t *testing.T) {
-	c := startSmallSpread(t)
+	t.Parallel()
+	c := startSpread(t, "--nodes", "5", "--pools", "5")
 	nodes := c.ids("spot", "on-demand")
 	for _, old := range []int{0, 2} {
-		leader, followers := c.voters()
+		hot := c.locate(c.hot.anyTag())
+		voters := append(cmd(hot.Leader), without(hot.Voters, hot.Leader)...)
 		images := map[string]string{}
-		for _, id := range []string{leader, followers[0]}[:old] {
+		for _, id := range without(voters, c.ids("on-demand")...)[:old] {
 			images[id] = c.image(id)
 		}
 		time.Sleep(3 * time.Second)

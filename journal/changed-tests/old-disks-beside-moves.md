@@ -1,0 +1,16 @@
+# The audit of a power loss could image a machine just before a voter moved to it
+
+`TestPowerLostEverywhere` failed a run of CI: one of 64 shards had no leader two minutes after all machines had lost power, and two had returned on old disks. It passed 28 further runs, which were made to catch the disks.
+
+## Cause
+
+It is inferred from the nodes' logs, since the disks were not kept. Routine moves were under way: the on-demand machines started with 67 replicas before the images, and with 63 after them, for 64 anchors.
+One of the two images was an on-demand machine's. So one anchor had moved there in the three seconds between the image and the power loss.
+
+A disk from before its machine held a shard lacks that voter altogether. With one voter gone and the others doubtful, the shard [must wait](../../docs/guarantees.md#where-a-shard-waits), since the rest may lack a write.
+The test meant two old copies of a shard, and took for granted that nothing moves.
+
+## The replacement
+
+The fleet has five spot machines in five pools, so each holds every shard throughout. The two images are of spot voters of a hot shard, its leader first. In 14 runs no spot machine gained or lost a replica.
+The faults, waits and checks are unchanged. Both old disks now have all 64 shards, where they had as few as nine. No anchor is imaged any more, which this test did only by chance. The simulation still does that.
