@@ -53,6 +53,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
 - [Standbys wait for a replacement that has already come](standbys-await-an-early-replacement.md)
+- [The status blames silent machines when a voter is missing from an old disk](status-blames-silent-machines.md)
 - [A cell that was emptied by `SIGTERM` stayed unavailable](stopped-cell-never-says-it-is-vacant.md)
 - [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)

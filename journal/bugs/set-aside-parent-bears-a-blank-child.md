@@ -8,4 +8,6 @@
 
 **Fix.** A child takes its parent's standing from before the removal, as a hollow one did already (`partingOf`). It is still doubtful. That standing is kept only in memory, so a further restart in between still leaves a blank child.
 
+**A lead.** A model reader found no unsafe path, but one untested: a child that is born after its node's inquiry is never named in it, so it can give a doubtful vote though it too was removed.
+
 **Test.** `TestAReplicaThatIsSetAsideBearsAChildThatVotes` failed before. The seed passes.

@@ -12,5 +12,8 @@ The test meant two old copies of a shard, and took for granted that nothing move
 
 ## The replacement
 
-The fleet has five spot machines in five pools, so each holds every shard throughout. The two images are of spot voters of a hot shard, its leader first. In 14 runs no spot machine gained or lost a replica.
-The faults, waits and checks are unchanged. Both old disks now have all 64 shards, where they had as few as nine. No anchor is imaged any more, which this test did only by chance. The simulation still does that.
+The fleet has five spot machines in five pools, so each holds every shard throughout. The two images are of spot voters of a hot shard, its leader first. In 14 runs with a probe just before the second power loss, each spot machine had 64 replicas, and had received no snapshot since the first.
+The faults, waits and checks are unchanged. Both old disks now have all 64 shards, where they had as few as eleven.
+
+A model reader who had not written the change found the cause well supported, and the checks equal. But the test covers less of what it met by chance: no anchor is imaged, and no spot replica moves during either power loss.
+It still lacks a round on six machines without images, and a story in which the shard waits, serves nothing wrong, and is recovered.
