@@ -1,4 +1,4 @@
-# Founded cells did not help each other with growth off, or with different times (open in part)
+# Founded cells did not help each other with growth off, or with different times
 
 **Found by** a model, by reading its [own fix](rescues-stop-at-the-border.md). Three stories in the simulation then lost shards beside another cell's machines.
 
@@ -15,9 +15,19 @@ Seed 9520000018 showed a second slip. A cell that had given all its shards away 
 
 **Cost.** After a power loss, a cell with growth off also elects only once it has heard another.
 
-**What is left.** Between cells with different times only salvaged copies cross. Those have every write, but need `recover`, which moves that shard's lifetimes by the difference. No spare copy gives way to them, since such cells take no berths.
-A member cannot cross, as a shard's log and lifetimes are in one time. That needs an offset for each shard, which was not built.
-A model tester showed both directions: sessions end at the `recover` (`salvaged_lifetimes_end_early.py`), or the shard's time stands, so that no new lock ends (`salvaged_shards_time_stands.py`). Before, such a shard was lost whole.
-Setting its time back at the rebuild would revive keys that were seen to expire. Times under a second apart are joined, which ends lifetimes that much early (`TestOpenBugARescueJoinsTimesThatAreNear`).
+**What that left.** Between cells with different times only salvaged copies crossed, and `recover` then moved the shard's lifetimes by the difference.
+A model tester showed both directions: sessions ended (`salvaged_lifetimes_end_early.py`), or no new lock did (`salvaged_shards_time_stands.py`). Times under a second apart were joined, which ended lifetimes that much early.
 
-**Test.** `detsim/foundedcells_test.go`, with four planted bugs and the expected failure, and `test/faults/founded_cell_keeps_its_shards.py fixed`.
+**The second fix** replaces the word that cells keep their own times. They measure the distance between their clocks at the first need, and keep it in the atlas (`cluster/ties.go`).
+No clock moves. Frames and deadlines go by the one that is furthest ahead, and a shard's rows by that of its founding cell, which follows from its id.
+
+| Other ways, on paper | Why not |
+|---|---|
+| One clock from the founding on | A cell that loses power while cut off would leap on its return, though it never needed the others |
+| Each cell keeps its time on its frames | Every notice, order and request that crosses would need converting, and gateways of 0.8 cannot |
+| Each shard logs its own offset when its leader's clock leaps | An idle shard, or one without a leader, would miss the leap |
+
+**Its cost.** The first rescue between parted cells waits for a round trip, and for the planners' next tidings, which come each second. A write that is in flight at the leap may be refused as late.
+If a cell dies between its call for help and the tie, copies that it salvaged in that round trip go by the other's time. No test has a node lead a shard before it hears of the tie.
+
+**Test.** `detsim/foundedcells_test.go` with its planted bugs, the two checks above, and `test/faults/founded_cell_keeps_its_shards.py fixed`.

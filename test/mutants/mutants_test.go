@@ -79,7 +79,7 @@ var mutants = []struct {
 		{"ops/admin/plan.go", "perMillisecond = 1 << 10", "perMillisecond = 0"},
 	}},
 	{"starting a lifetime by a time that may trail", notLinearizable, []edit{
-		{"core/replica/serve/writes.go", "case l.front.unsure && !despiteSeal:", "case false:"},
+		{"core/replica/serve/writes.go", "case l.shard.unsure() && !despiteSeal:", "case false:"},
 		{"core/replica/serve/writes.go", "case q.Sent.Sub(l.shardTime()) > wire.DatingSlack:", "case false:"},
 	}},
 	{"a gap that counts on one machine's word", notLinearizable, []edit{

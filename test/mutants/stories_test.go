@@ -39,7 +39,7 @@ var scriptedMutants = []struct {
 	{"a running time that is never steered", catcher{"lab/detsim", "TestCountersThatDriftAreSteered", "the lead was"},
 		edit{"base/cluster/clock.go", "within(off, 0, 2*clockSlack)", "false"}},
 	{"a write that a leader takes while unsure of the time", catcher{"core/replica", "TestALeaderThatIsUnsureOfTheTime", "OK"},
-		edit{"core/replica/serve/writes.go", "case l.front.unsure && !despiteSeal:", "case false:"}},
+		edit{"core/replica/serve/writes.go", "case l.shard.unsure() && !despiteSeal:", "case false:"}},
 
 	// Standbys.
 	{"a standby counts towards a commit", story("standby_counts_for_no_commit", "k is new on"), edit{"core/replica/followers.go",

@@ -41,8 +41,8 @@ type CellSummary struct {
 	GrowthSet Millis `json:"growth_set,omitempty"`
 	// Open means that a cell which was added has once had enough machines for shards, or that a founded one has once needed the others. It stays set.
 	Open bool `json:"open,omitempty"`
-	// OwnTime means that a founded cell opened while its running time was far from another's, and still is. The cells then keep their own. It needs Format7.
-	OwnTime bool `json:"own_time,omitempty"`
+	// Ties are those that its planners have made, in the order of their cells. They stay, and need Format7.
+	Ties []Tie `json:"ties,omitempty"`
 	// Needy means that the cell's own machines cannot keep its shards. It needs Format7.
 	Needy bool `json:"needy,omitempty"`
 	// Vacant is as in Atlas.Vacant.
@@ -85,7 +85,10 @@ func (s CellSummary) Merge(other CellSummary) CellSummary {
 		s.Growth, s.GrowthSet, added = other.Growth, other.GrowthSet, true
 	}
 	if other.Open && !s.Open {
-		s.Open, s.OwnTime, added = true, other.OwnTime, true
+		s.Open, added = true, true
+	}
+	if ties := mergeTies(s.Ties, other.Ties); !slices.Equal(ties, s.Ties) {
+		s.Ties, added = ties, true
 	}
 	if fenced := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Fenced, other.Fenced)))); len(fenced) > len(s.Fenced) {
 		s.Fenced, added = fenced, true

@@ -65,6 +65,16 @@ type Reading struct {
 	Wall, Lead Millis
 }
 
+// Move puts it on the scale of a Clock that is so far ahead.
+func (r *Reading) Move(by Millis) {
+	if r.Lead -= by; r.Time != 0 {
+		r.Time += by
+	}
+	if r.Count != 0 {
+		r.Count += by
+	}
+}
+
 // Answer is a Reading as it was received.
 type Answer struct {
 	Reading

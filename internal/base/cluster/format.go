@@ -45,7 +45,7 @@ const Format6 Format = 6
 //   - hollow replicas that keep their rows as relics
 //   - a configuration's revivals, and the atlas's verdicts on them and its word that none has gone unlisted
 //   - appends to a spare copy, and orders of salvages that are repeated seldom
-//   - cells that say that they are in need or keep their own time, and shards that move between founded cells
+//   - cells that say that they are in need, the ties between their clocks and the item for those in entries, and shards that move between founded cells
 const Format7 Format = 7
 
 // Formats is the range that a release can work in.

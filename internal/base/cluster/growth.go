@@ -89,6 +89,14 @@ func (s Spec) HomeOf(shard ShardID, homes int) CellID {
 	return s.Home(s.Hashes(shard, s.BornAt(shard)).First, homes)
 }
 
+// FoundedIn returns the cell in which a shard's root began.
+func (s Spec) FoundedIn(shard ShardID) CellID {
+	if s.Cells <= 1 {
+		return 0
+	}
+	return CellID(s.Root(shard) % ShardID(s.Cells))
+}
+
 // Vacant lists the cells that have no shard and can take none: one that is gathering machines, and those that have been
 // emptied since cells were added. Nothing waits for them, since they may have no machine left.
 func (a Atlas) Vacant() (cells []CellID) {

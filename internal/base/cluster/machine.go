@@ -55,6 +55,7 @@ type Machine struct {
 type laterFields struct {
 	Choked      bool   `cbor:"choked,omitempty"`
 	OwnDeadline Millis `cbor:"own_deadline,omitempty"`
+	Trails      Millis `cbor:"trails,omitempty"`
 	Restarted   bool   `cbor:"restarted,omitempty"`
 	Signalled   bool   `cbor:"signalled,omitempty"`
 	Stopping    bool   `cbor:"stopping,omitempty"`
@@ -114,6 +115,16 @@ func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }
 func (m *Machine) SetDeadline(agreed, own Millis) {
 	m.Deadline = agreed
 	m.editLater(func(l *laterFields) { l.OwnDeadline = own })
+}
+
+// Rescale moves the Deadline to a running time that its cell's Clock trails by so much. A cell's nodes do not all hear of a Tie at once.
+func (m *Machine) Rescale(trails Millis) {
+	if by := trails - m.later().Trails; by != 0 {
+		if m.Doomed() {
+			m.Deadline += by
+		}
+		m.editLater(func(l *laterFields) { l.Trails = trails })
+	}
 }
 
 // Doomed reports whether the machine has a reclamation notice whose deadline is near.

@@ -48,4 +48,6 @@ type Moment struct {
 	Time, Lead Millis
 	// Unsure means that Time may trail by any amount.
 	Unsure bool
+	// Scales turn Time into that of a shard's lifetimes.
+	Scales Scales
 }

@@ -30,8 +30,6 @@ const (
 	plannerRounds = 2
 	// After apartAfter answers in a row that differ by apartBy, another cell's running time counts as another.
 	apartAfter, apartBy = 2, 100 * time.Millisecond
-	// nearBy is the most that lifetimes may lose when founded cells join their running times for a rescue.
-	nearBy = time.Second
 	// maxContacts bounds a row that keeps the machines which its author never met.
 	maxContacts = 1024
 )
@@ -48,6 +46,8 @@ type cells struct {
 	earlier []cluster.NodeID
 	// atlas is replaced, never changed, since queued messages share it.
 	atlas cluster.Atlas
+	// scales are the atlas's, and are replaced too.
+	scales cluster.Scales
 	// silent are the cells that do not answer this node's planner. That is no fact
 	// for a row, as it may be this cell that is cut off.
 	silent []cluster.CellID
@@ -76,8 +76,8 @@ type link struct {
 	turn, missed int
 	// apart counts the answers in a row whose running time was not this cell's.
 	apart int
-	// near and far say whether the last one differed by less than nearBy, or more.
-	near, far bool
+	// sought counts the rounds in which it has answered, and has not been tied.
+	sought int
 }
 
 // exchange begins a round, when next has come. The planner is nil unless it is this node's.
@@ -94,6 +94,8 @@ func (c *cells) exchange(p *planner.Planner, plannerID cluster.NodeID) {
 		c.meetStrangers()
 		c.writeRow(p.Summary())
 		c.askCells()
+		c.seekTies()
+		c.rescale()
 	}
 }
 
@@ -145,9 +147,9 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	row.Readable = min(row.Readable, c.roster.Readable())
 	row.NoStandbys, row.StandbysSet, row.Fenced = old.NoStandbys, old.StandbysSet, nil
 	row.Growth, row.GrowthSet, row.Open = old.Growth, old.GrowthSet, row.Open || old.Open
+	row.Ties = old.Ties
 	growth, _ := c.atlas.Growth()
 	row.Apart = (growth.CellMachines > 0 || c.format() >= cluster.Format7) && slices.ContainsFunc(c.links, func(l link) bool { return l.apart >= apartAfter })
-	row.OwnTime = row.Open && !c.oneTime() && c.timesFar(row.Cell)
 	for _, m := range c.fencedInCell() {
 		row.Fenced = append(row.Fenced, m.ID)
 	}
@@ -158,14 +160,14 @@ func (c *cells) writeRow(row cluster.CellSummary) {
 	row.Native = old.Native || (c.native() && c.format() >= cluster.Format7)
 	urgent = urgent || row.Native != old.Native
 	// Seeds go by the rows to tell whether a cell is full.
-	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.OwnTime != old.OwnTime || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
+	urgent = urgent || row.Needy != old.Needy || row.Open != old.Open || row.Vacant != old.Vacant || row.Apart != old.Apart || (growth.CellMachines > 0 && len(row.Contacts)-len(old.Contacts) > growth.CellMachines/8)
 	row.Unmet = c.unmet(row.Contacts, &old)
 	changed := !slices.Equal(row.Unmet, old.Unmet) || row.Shards != old.Shards || !slices.Equal(row.Contacts, old.Contacts) || !maps.Equal(row.Pools, old.Pools)
 	if urgent || c.lacksNameplates(&old) || (changed && c.now.Mono >= c.rowDue) {
 		row.Nameplates = c.nameplates(slices.Concat(row.Contacts, row.Unmet), &old)
 		row.Stamp, c.rowDue = max(old.Stamp+1, c.time), c.now.Mono+time.Duration(len(row.Contacts))*rowCost
 		if c.mergeFirsthand([]cluster.CellSummary{row}); row.Vacant && !old.Vacant {
-			c.sayFarewell(row)
+			c.tellAll(row)
 		}
 	}
 }
@@ -209,13 +211,14 @@ func (c *cells) tellCell(rows ...cluster.CellSummary) {
 
 // mergeFirsthand takes rows that this node is the first of its cell to see. If they raise the format the
 // whole cell hears at once, since a gateway uses it with every leader as soon as one node has told of it.
-// So it does of a cell in need, whose rescues wait for that, and of verdicts.
+// So it does of a cell in need, whose rescues wait for that, of verdicts, and of ties.
 func (c *cells) mergeFirsthand(rows []cluster.CellSummary) {
 	before, judged := c.atlas.ActiveFormat(), slices.ContainsFunc(rows, c.hasNewVerdicts)
 	needy := slices.DeleteFunc(slices.Clone(rows), func(row cluster.CellSummary) bool {
 		return !row.Needy || int(row.Cell) >= len(c.atlas) || c.atlas[row.Cell].Needy || c.atlas[row.Cell].Stamp >= row.Stamp
 	})
-	if c.merge(rows); c.atlas.ActiveFormat() > before || judged {
+	scales := c.scales
+	if c.merge(rows); c.atlas.ActiveFormat() > before || judged || !slices.Equal(scales, c.scales) {
 		c.tellCell(c.atlas...)
 	} else if len(needy) > 0 {
 		c.tellCell(needy...)
@@ -265,6 +268,7 @@ func (c *cells) onNews(from cluster.NodeID, news *wire.AtlasNews, fromPlanner bo
 	}
 	if fromPlanner {
 		c.silent, c.unanswered = news.Silent, 0
+		c.rescale()
 	}
 	if int(news.Cell) < len(c.links) && c.links[news.Cell].missed > 0 {
 		// The first to answer in a round is asked in the next.
@@ -292,6 +296,7 @@ func (c *cells) merge(rows []cluster.CellSummary) {
 			c.atlas[row.Cell] = row
 			c.refusal = cmp.Or(c.refusal, c.Self().Formats.Check(c.atlas))
 			c.heedRow(&row)
+			c.rescale()
 			c.host.Format = c.format()
 		}
 	}
@@ -326,24 +331,7 @@ func (c *cells) compareTime(cell cluster.CellID, h *wire.Header) {
 		if c.links[cell].apart++; h.Wall.Sub(c.time).Abs() < apartBy+c.roster.Stretch() {
 			c.links[cell].apart = 0
 		}
-		if near := h.Wall.Sub(c.time).Abs() < nearBy; !h.Unsure && !c.out.Header.Unsure { // or it may be only a wall clock
-			c.links[cell].near, c.links[cell].far = near, !near
-		}
 	}
-}
-
-// timesFar reports whether some cell's running time may be too far from one's own to be joined. For a silent cell, that goes by the atlas.
-func (c *cells) timesFar(own cluster.CellID) bool {
-	parted := slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.Apart || row.OwnTime })
-	return slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool {
-		l := c.links[row.Cell]
-		return row.Cell != own && !l.near && (l.far || parted || !slices.Contains(c.silent, row.Cell))
-	})
-}
-
-// oneTime reports whether all cells keep the same running time.
-func (c *cells) oneTime() bool {
-	return c.grown() && !slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.OwnTime })
 }
 
 // tellOther sends a message to two machines of another cell. This node cannot tell which are dead. The first in its row wrote that, so it ran lately.

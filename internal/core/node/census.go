@@ -100,11 +100,14 @@ func (c *census) spreadTime() {
 	} else if !c.started {
 		c.time = cmp.Or(c.clock.Reading().Count, c.time, c.now.Wall)
 	}
+	trails := c.cells.trails()
+	c.time += trails
+	c.roster.Rescale(trails)
 	c.out.Header.Wall, c.out.Header.Unsure = c.time, !c.clock.Sure()
 	if c.host != nil {
-		t := cluster.Moment{Time: c.clock.Time(), Unsure: !c.clock.Sure()}
+		t := cluster.Moment{Time: c.clock.Time() + trails, Unsure: !c.clock.Sure(), Scales: c.cells.scales}
 		if c.host.Format >= cluster.Format6 { // until then, some replicas would take stored times for dates
-			t.Lead = c.clock.Lead()
+			t.Lead = c.clock.Lead() - trails
 		}
 		c.host.Advance(c.now.Mono, t)
 	}
@@ -159,11 +162,11 @@ func (c *census) ask() {
 	}
 }
 
-// askOtherCells makes one running time of all cells', once one has been added. Shards then take their lifetimes from cell to cell.
+// askOtherCells keeps the clocks of cells that share shards at the distances at which they were tied.
 func (c *census) askOtherCells(ping *wire.Ping) {
 	var contacts []cluster.Contact
 	for _, row := range c.cells.atlas {
-		if c.cells.oneTime() && row.Cell != c.Self().Cell {
+		if c.cells.grown() && !c.cells.scales.Of(row.Cell).Loose && row.Cell != c.Self().Cell {
 			contacts = append(contacts, row.Contacts...)
 		}
 	}
@@ -189,9 +192,19 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	reading, ok := pong.Reading(h)
 	answer := cluster.Answer{Reading: reading, From: from, Asked: pong.Sent, Heard: c.now.Mono}
 	p, foreign := c.roster.Get(from), pong.Cell != c.Self().Cell
-	if !ok || !c.clock.Current(&answer) || (foreign && c.abroad == 0) || (!foreign && (p == nil || p.Fenced)) {
+	if !ok || !c.clock.Current(&answer) || (!foreign && (p == nil || p.Fenced)) {
 		return
 	}
+	scale := c.cells.scales.Of(pong.Cell)
+	if scale.Loose && answer.Sure && c.clock.Sure() {
+		ahead, blur := c.clock.Distance(c.now, &answer)
+		c.cells.tie(pong.Cell, ahead, blur)
+		c.spreadTime()
+	}
+	if scale.Loose || (foreign && c.abroad == 0) {
+		return
+	}
+	answer.Move(scale.Trails - c.cells.trails())
 	if foreign && c.clock.Time() != 0 {
 		answer.Wall = 0 // it has no say in the date
 	}
@@ -215,7 +228,7 @@ func (c *census) reckon() {
 	}
 	machines := max(c.roster.Clocks(c.allShardsServe())+len(c.cells.strangers()), cluster.ReplicationFactor)
 	// A cell has no time if all say so. Nor has it where a node that has heard none holds replicas, which a founding or a recovery made.
-	disputed := c.clock.Reckon(c.now, c.answers, machines, (len(c.answers)+1 >= machines && !c.cells.oneTime()) || !c.host.Empty())
+	disputed := c.clock.Reckon(c.now, c.answers, machines, (len(c.answers)+1 >= machines && c.abroad == 0) || !c.host.Empty())
 	if c.fresh = false; !c.clock.Sure() {
 		return
 	}

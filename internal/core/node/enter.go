@@ -112,6 +112,7 @@ func (n *Node) enter(spec cluster.Spec, cell cluster.CellID, machines []cluster.
 		Marks: n.env.Marks, Boot: self.Boot, Rand: n.env.Rand, Log: n.env.Log, Spool: n.env.Spool, Memory: n.options.Memory,
 	}, n.now.Mono)
 	n.census.widen = true
+	n.cells.rescale()
 	n.census.spreadTime()
 	n.spreadChanges()
 	n.env.Log.Info("in the cluster", "node", self.ID, "cell", cell, "machines", len(n.roster.Peers()))

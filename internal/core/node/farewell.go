@@ -18,8 +18,8 @@ func (n *Node) OwesFarewell() bool {
 	return !slices.ContainsFunc(n.roster.Peers(), func(p *roster.Peer) bool { return !p.Silent() && !p.Departing() })
 }
 
-// sayFarewell spreads such a row at once, since no later round may come.
-func (c *cells) sayFarewell(row cluster.CellSummary) {
+// tellAll spreads this cell's row at once, since no later round may come.
+func (c *cells) tellAll(row cluster.CellSummary) {
 	c.tellCell(row)
 	for _, other := range c.atlas {
 		if other.Cell != row.Cell {

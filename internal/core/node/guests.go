@@ -71,10 +71,10 @@ func (g *guests) seekHeirs() {
 	}
 }
 
-// homeless leaves a shard with a leader to its planner, which has the berths of every cell with the same time.
+// homeless leaves a shard with a leader to its planner, which has the berths of every cell that is tied.
 func (g *guests) homeless(r *replica.Replica) bool {
 	homeless, led := replica.Homeless(r)
-	return homeless && (!led || !g.cells.oneTime())
+	return homeless && (!led || slices.ContainsFunc(g.cells.scales, func(s cluster.Scale) bool { return s.Loose }))
 }
 
 // need keeps some machines, and returns those to ask about: unknown ones, and guests that may have moved.

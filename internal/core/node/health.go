@@ -87,7 +87,7 @@ func (n *Node) probeDisk() {
 func (n *Node) timeNotice() {
 	h, date := &n.health, n.clock.Date()
 	if h.behind { // so clocks that have gone back are wrong, and no correction
-		date = max(date, n.time)
+		date = max(date, n.time-n.cells.trails())
 	}
 	if h.dated != 0 {
 		h.doomedAt = min(h.doomedAt, n.now.Mono+max(h.dated.Sub(date), 0))
@@ -107,7 +107,7 @@ func (n *Node) tickHealth() {
 	near := self.Doomed() && n.time.Add(left).Sub(self.Deadline) <= LongestNotice
 	// A date that the cloud names without its own time may only seem far off, by clocks that have gone back, or that no time daemon keeps right.
 	lead := leadFor(n.space.used, &self.Machine)
-	timed := h.dated == 0 || (n.env.Kernel.Synchronized && !h.behind && h.dated.Sub(n.time) > lead)
+	timed := h.dated == 0 || (n.env.Kernel.Synchronized && !h.behind && h.dated.Sub(n.time-n.cells.trails()) > lead)
 	distant := h.doomedAt != 0 && !h.final && timed && !near && left > lead
 	if h.doomedAt != 0 && !distant {
 		deadline = n.time.Add(left)

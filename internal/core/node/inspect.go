@@ -47,7 +47,7 @@ func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 		if r := n.host.Replica(shard); r != nil {
 			facts := r.Facts()
 			if facts.AsOf != 0 {
-				facts.AsOf += inspection.Time - n.time
+				facts.AsOf += inspection.Time - n.time + n.cells.scales.Of(n.spec.FoundedIn(shard)).Trails
 			}
 			facts.Unled = facts.Unled || (n.awakeSince != 0 && !facts.Config.Quorum(facts.Config.Select(inTouch)))
 			if inspection.Replicas = append(inspection.Replicas, facts); ask.Pending {

@@ -56,7 +56,7 @@ func (n *Node) status(p *planner.Planner) *wire.CellStatus {
 	status := p.Status()
 	for i := range status.Machines {
 		if m := &status.Machines[i]; m.Doomed() {
-			m.Deadline += n.clock.Lead()
+			m.Deadline += n.clock.Lead() - n.cells.trails()
 		}
 	}
 	status.Growth, _ = n.cells.atlas.Growth()

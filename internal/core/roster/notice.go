@@ -29,3 +29,18 @@ func (r *Roster) NoticeLeft(p *Peer) (left time.Duration, known bool) {
 	}
 	return n.deadline.Sub(n.clock.Add(r.now)), n.deadline != 0 && n.clock != 0
 }
+
+// Rescale keeps the deadlines of the cell's machines on the running time, which its clock now trails by so much.
+func (r *Roster) Rescale(trails cluster.Millis) {
+	if trails == r.trails {
+		return
+	}
+	r.trails = trails
+	r.self.Rescale(trails)
+	for _, p := range r.peers {
+		if p.Doomed() {
+			p.Rescale(trails)
+			r.changed(Change{Node: p.ID})
+		}
+	}
+}

@@ -77,74 +77,96 @@ func (s *stage) partTimes(cell cluster.CellID, by time.Duration) {
 	s.traffic.resting = false
 }
 
-// Either cell trails by a minute. To join their times would end its lifetimes early.
-func TestCellsWithDifferentTimesKeepEachOthersLastCopies(t *testing.T) {
-	for name, behind := range map[string]cluster.CellID{"the doomed cell trails": 0, "the other trails": 1} {
+// keepsLifetimes wants those from before some event to end on time, and those from after it too.
+func (s *stage) keepsLifetimes(t *testing.T, event func()) {
+	const lifetime, slack = 4 * time.Minute, 150 * time.Millisecond
+	s.traffic.stopped = true
+	began := s.now
+	carts := s.startSessions(t, lifetime)
+	took := s.now - began
+	event()
+	s.lastsItsTime(t, slack, s.pass)
+	s.pass(began + lifetime - slack - took - s.now)
+	carts.want(true, "before its end")
+	s.pass(began + took + lifetime + slack - s.now)
+	carts.want(false, "after its end")
+}
+
+// inPartedCells plays a test in which either cell trails.
+func inPartedCells(t *testing.T, by time.Duration, play func(*stage)) {
+	for name, behind := range map[string]cluster.CellID{"the first cell trails": 0, "the other trails": 1} {
 		t.Run(name, func(t *testing.T) {
 			inFoundedCells(t, 6, func(s *stage) {
-				s.partTimes(behind, time.Minute)
-				s.takeWithNotice(shortNotice, s.inCell(0)...)
-				s.pass(shortNotice - spareTime)
-				if s.mustHaveLeft(); s.trailing(behind) < time.Minute {
-					fail("a rescue ends lifetimes early", "")
-				}
-				s.pass(spareTime + operatorDelay)
-				repairs := s.planRecovery(0)
-				if len(repairs) != 4 {
-					t.Fatalf("a recovery would rebuild %d shards", len(repairs))
-				}
-				for _, repair := range repairs {
-					if from, acked := repair.Rebuild.Replica, s.ledger(repair.Shard()).acked; (entryID{from.LastIndex, from.LastTerm}).before(acked) {
-						t.Errorf("a saved write died: %+v was acknowledged, and a recovery finds %+v", acked, from)
-					}
-				}
-				s.recoverCells()
-				s.awaitHealth("after a recovery", healTime)
+				s.near = s.gateways[0]
+				s.rest()
+				s.startSessions(t, time.Hour) // so that the logs have the time
+				s.partTimes(behind, by)
+				s.keepsLifetimes(t, func() { play(s) })
 			})
 		})
 	}
 }
 
-// The cell that trails has asked for help. Its newcomers' wall clocks agree with the other's time.
+func TestCellsWithDifferentTimesKeepEachOthersShardsInService(t *testing.T) {
+	inPartedCells(t, time.Minute, func(s *stage) { s.mustOutlive(s.inCell(0)) })
+}
+
+func TestARescueMovesNoLifetimeBetweenTimesThatAreNear(t *testing.T) {
+	inPartedCells(t, 300*time.Millisecond, func(s *stage) { s.mustOutlive(s.inCell(0)) })
+}
+
+// The doomed cell's shards have lost their majority, so only salvaged copies cross.
+func TestCellsWithDifferentTimesKeepEachOthersLastCopies(t *testing.T) {
+	inPartedCells(t, time.Minute, func(s *stage) {
+		s.pass(2 * time.Second) // so that every voter has every write
+		old := s.inCell(0)
+		for _, m := range old[:4] {
+			s.destroy(m)
+		}
+		s.takeWithNotice(shortNotice, old[4:]...)
+		s.pass(shortNotice - spareTime)
+		s.mustHaveLeft()
+		s.pass(spareTime + operatorDelay)
+		repairs := s.planRecovery(0)
+		if len(repairs) != 4 {
+			fail("a recovery misses shards", "it would rebuild %d", len(repairs))
+		}
+		for _, repair := range repairs {
+			if from, acked := repair.Rebuild.Replica, s.ledger(repair.Shard()).acked; (entryID{from.LastIndex, from.LastTerm}).before(acked) {
+				fail("a saved write died", "%+v was acknowledged, and a recovery finds %+v", acked, from)
+			}
+		}
+		s.recoverCells()
+		s.awaitHealth("after a recovery", healTime)
+	})
+}
+
+// A cell has asked for help. Its newcomers' wall clocks agree with the time of the one that is ahead.
 func TestNewcomersBringNoOtherCellsTime(t *testing.T) {
-	inFoundedCells(t, 6, func(s *stage) {
-		s.partTimes(0, time.Minute)
+	inPartedCells(t, time.Minute, func(s *stage) {
 		doomed := s.inCell(0)[:4]
 		s.takeWithNotice(shortNotice, doomed...)
 		if s.pass(shortNotice + 10*time.Second); !s.grown() {
-			t.Fatal("the cell has not asked for help")
+			fail("the cell has not asked for help", "")
 		}
 		for _, m := range doomed {
 			s.spare(m)
 		}
-		if s.pass(time.Minute); len(s.inCell(0)) < 5 || s.trailing(0) < time.Minute {
-			fail("newcomers end lifetimes early", "the cell has %v", s.inCell(0))
-		}
+		s.pass(time.Minute)
 	})
 }
 
-func TestOpenBugCellsWithDifferentTimesDoNotKeepEachOthersShardsInService(t *testing.T) {
-	inFoundedCells(t, 6, func(s *stage) {
-		s.partTimes(0, time.Minute)
-		s.takeWithNotice(shortNotice, s.inCell(0)...)
-		if s.pass(shortNotice + time.Second); slices.ContainsFunc(s.shards(), s.pastPromise) {
-			t.Skip("expected to fail: the shards need a recovery (journal/bugs/founded-cells-do-not-help.md)")
+func TestTiesOutlastARestartOfEveryNode(t *testing.T) {
+	inPartedCells(t, time.Minute, func(s *stage) {
+		s.mustOutlive(s.inCell(0))
+		all := s.running()
+		for _, m := range all {
+			s.kill(m)
 		}
-	})
-}
-
-func TestOpenBugARescueJoinsTimesThatAreNear(t *testing.T) {
-	inFoundedCells(t, 6, func(s *stage) {
-		s.rest()
-		for _, k := range s.traffic.keys { // so that the logs have the time
-			s.call(s.gateways[0], k, s.drawWrite(k))
+		for _, m := range all {
+			s.boot(m)
 		}
-		s.partTimes(0, 300*time.Millisecond)
-		before := s.trailing(0)
-		s.takeWithNotice(shortNotice, s.inCell(1)...)
-		if s.pass(shortNotice); before-s.trailing(0) > 200*time.Millisecond {
-			t.Skipf("expected to fail: lifetimes end up to %v early (journal/bugs/founded-cells-do-not-help.md)", before)
-		}
+		s.pass(15 * time.Second)
 	})
 }
 

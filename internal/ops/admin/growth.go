@@ -74,7 +74,7 @@ func (s *Status) adviseOnGrowth(atlas cluster.Atlas) (advice []string) {
 		advice = append(advice, fmt.Sprintf("Cell %d is new. It takes shards once it has %d spot machines, in five pools.", last, planner.Opening(s.Growth.CellMachines)))
 	}
 	if slices.ContainsFunc(atlas, func(row cluster.CellSummary) bool { return row.Apart }) {
-		advice = append(advice, "The cells' running times differ, as after an outage that one could not measure. While they do, no cell is added and no shard changes its cell.")
+		advice = append(advice, "The cells' running times differ, as after an outage that one could not measure. While they do, no cell is added. They still rescue each other.")
 	}
 	return advice
 }

@@ -91,6 +91,7 @@ func AppendStep(data []byte, s *wire.Step) []byte { return s.Append(append(data,
 // Visitor says what to do with each kind of item. Any may be nil.
 type Visitor struct {
 	Time   func(cluster.Millis)
+	Trails func(cluster.Millis)
 	Told   func(eval.Micros)
 	Row    func(rows.Change)
 	Staged func(StagedRow)
@@ -110,6 +111,8 @@ func ReadChanges(data []byte, visit Visitor) error {
 		switch r.Uint() {
 		case itemTime:
 			give(visit.Time, cluster.Millis(r.Uint()))
+		case itemTrails:
+			give(visit.Trails, cluster.Millis(r.Uint()))
 		case itemTold:
 			give(visit.Told, eval.Micros(r.Uint()))
 		case itemPut:

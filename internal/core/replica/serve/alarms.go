@@ -45,7 +45,7 @@ func (s *sweep) alarmAt() time.Duration {
 	} else if len(s.alarms.found) > 0 {
 		return f.now
 	}
-	return max(f.now+s.alarms.next.Sub(s.leader.shardTime()), s.alarms.rested)
+	return max(f.now+s.alarms.next.Sub(max(s.leader.tip.Time, s.leader.shard.time())), s.alarms.rested)
 }
 
 // alarmTask is a look at the alarms that are due.

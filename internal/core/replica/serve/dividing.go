@@ -139,7 +139,7 @@ func (d *dividing) propose(call *eval.Call) {
 	l := d.leader
 	invariant.Check(d.since == l.dropped+len(l.changed) && !l.tip.Txns.AnyPrepared(), "a split's last step has seen every write, and no lock")
 	l.jobs.cancel()
-	l.openBatch(l.front.time) // for what the shard's clock has told
+	l.openBatch(l.shard.time()) // for what the shard's clock has told
 	l.ProposeBatch()
 	d.release()
 	d.stage = proposed

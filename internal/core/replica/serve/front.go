@@ -3,6 +3,7 @@ package serve
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
@@ -37,6 +38,7 @@ type Front struct {
 	// These are a cluster.Moment. Transactions age by the date, which all cells share.
 	time, lead cluster.Millis
 	unsure     bool
+	scales     cluster.Scales
 	setBack    setBack
 
 	room     room
@@ -75,8 +77,15 @@ func NewFront(env Env, host Host, now time.Duration) *Front {
 
 // Advance sets the time: this node's own, and the cell's. It reports whether writes that were held for want of the time may go on.
 func (f *Front) Advance(now time.Duration, t cluster.Moment) (retry bool) {
-	retry = f.unsure && !t.Unsure
-	f.setBack.note(f.time, f.lead-t.Lead)
+	retry = (f.unsure && !t.Unsure) || !slices.Equal(f.scales, t.Scales)
+	var leap cluster.Millis // of the running time at a tie, which moves no date
+	if retry && t.Scales != nil {
+		own := f.Roster.Self().Cell
+		leap = t.Scales.Of(own).Trails - f.scales.Of(own).Trails
+	}
+	f.setBack.until += leap
+	f.setBack.note(f.time+leap, f.lead-leap-t.Lead)
+	f.scales = t.Scales
 	f.now, f.time, f.lead, f.unsure = now, t.Time, t.Lead, t.Unsure
 	return retry
 }

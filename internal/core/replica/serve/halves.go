@@ -15,7 +15,7 @@ import (
 func (l *Ledger) Halve(d *entry.Division, index uint64) Ledger {
 	l.Keys, l.Bytes, l.Place = l.Keys-d.Keys, l.Bytes-d.Bytes, nil
 	return Ledger{
-		Time: l.Time, Told: l.Told, Keys: d.Keys, Bytes: d.Bytes, NextExpiry: l.NextExpiry, Shut: l.Shut,
+		Time: l.Time, Trails: l.Trails, Told: l.Told, Keys: d.Keys, Bytes: d.Bytes, NextExpiry: l.NextExpiry, Shut: l.Shut,
 		Txns: l.Txns.ForChild(), Outbox: l.Outbox.forChild(index), deleted: index,
 	}
 }

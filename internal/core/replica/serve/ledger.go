@@ -29,6 +29,8 @@ type Ledger struct {
 	Txns *txns.Table `cbor:",omitempty"`
 	// Told is the last reading of a leader's clock while that is ahead of Time, or zero.
 	Told eval.Micros `cbor:",omitempty"`
+	// Trails is how far Time is behind the running time, which deadlines are on. It is logged so that no leader takes a write whose reply is forgotten.
+	Trails cluster.Millis `cbor:",omitempty"`
 	// Place is how far the sweep has come within a large tag, or empty.
 	Place []byte `cbor:",omitempty"`
 	// Outbox is nil unless keyspace events are wanted, or some are unsent.
@@ -60,7 +62,7 @@ func (l *Ledger) clone() Ledger {
 func (l *Ledger) advance(now cluster.Millis) {
 	const second = cluster.Millis(time.Second / time.Millisecond)
 	if now/second > l.Time/second {
-		l.Expire(now)
+		l.Expire(now + l.Trails)
 	}
 	if l.Time = max(l.Time, now); l.Told < eval.MicrosOf(l.Time) {
 		l.Told = 0
@@ -85,8 +87,9 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 				l.deleted = e.GetIndex()
 			}
 		},
-		Told:  func(told eval.Micros) { l.Told = told },
-		Place: func(row []byte) { l.Place = bytes.Clone(row) },
+		Told:   func(told eval.Micros) { l.Told = told },
+		Trails: func(by cluster.Millis) { l.Trails = by },
+		Place:  func(row []byte) { l.Place = bytes.Clone(row) },
 		Step: func(s *wire.Step) {
 			was := l.Txns.Get(s.ID)
 			if l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true; was.Prepared() && !l.Txns.Get(s.ID).Prepared() {
@@ -118,7 +121,7 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 // all five replicas would keep its last replies until its next write.
 func (l *Leader) ForgetReplies() {
 	f := l.front
-	if l.takesOwnWrites() && !l.claimed.holdsBack(f.time) && l.tip.Memory() > int(f.Memory.Remembered)/2/f.host.Len() && l.tip.AnyExpired(f.time) {
-		l.openBatch(f.time)
+	if l.takesOwnWrites() && !l.claimed.holdsBack(l.shard.time()) && l.tip.Memory() > int(f.Memory.Remembered)/2/f.host.Len() && l.tip.AnyExpired(f.time) {
+		l.openBatch(l.shard.time())
 	}
 }

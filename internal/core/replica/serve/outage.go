@@ -35,11 +35,11 @@ func (o *outage) since(now cluster.Millis) cluster.Millis {
 // LookForOutage is for every SlowInterval.
 func (s *Shard) LookForOutage() {
 	f, c := s.front, s.group.Config()
-	sound := !f.unsure && !c.Parked() && c.Saves(c.Select(func(m *cluster.Member) bool { return !f.Roster.Get(m.Node).Silent() }))
+	sound := !s.unsure() && !c.Parked() && c.Saves(c.Select(func(m *cluster.Member) bool { return !f.Roster.Get(m.Node).Silent() }))
 	if l := s.leader; l != nil {
 		sound, l.lastAtLook = sound && l.saved >= l.lastAtLook && l.office.Saves() && !l.office.Choked(), l.last
 	} else {
 		sound = sound && s.group.LiveLeader() != 0
 	}
-	s.outage.look(f.time, sound)
+	s.outage.look(s.time(), sound)
 }

@@ -13,7 +13,7 @@ func (l *Leader) read(q *request) {
 	l.requests++
 	if step := wire.DecodeStep(q.Body); step != nil && step.Kind == wire.Glance {
 		if q.Body, q.glances = step.Body, true; l.glanced <= l.saved {
-			l.evaluateRead(q, l.front.time)
+			l.evaluateRead(q, l.shard.time())
 		} else { // or it would find older rows than its script has fetched
 			l.awaitSaved(q, l.glanced, true)
 			l.shard.group.Touch()
@@ -37,7 +37,7 @@ func (l *Leader) Confirmed(confirmed func(round uint64) bool) {
 	for known := uint64(0); len(l.reads) > 0 && (l.reads[0].until == known || confirmed(l.reads[0].until)); {
 		known = l.reads[0].until
 		q := l.front.room.take(&l.reads, 0)
-		l.evaluateRead(&q, l.front.time)
+		l.evaluateRead(&q, l.shard.time())
 	}
 }
 

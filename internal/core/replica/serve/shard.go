@@ -13,6 +13,8 @@ type Shard struct {
 	front *Front
 	group Group
 	id    cluster.ShardID
+	// origin is the cell by whose clock its lifetimes run.
+	origin cluster.CellID
 	// span has the rows of hashes.
 	hashes cluster.HashRange
 	span   rows.Span
@@ -34,10 +36,27 @@ type Shard struct {
 
 // NewShard returns a shard whose rows are all on disk. Only it may change the ledger.
 func (f *Front) NewShard(id cluster.ShardID, hashes cluster.HashRange, group Group, ledger *Ledger) *Shard {
-	s := &Shard{front: f, group: group, id: id, hashes: hashes, span: hashes.Span(), ledger: ledger}
+	s := &Shard{front: f, group: group, id: id, origin: f.Spec.FoundedIn(id), hashes: hashes, span: hashes.Span(), ledger: ledger}
 	s.cache.front, s.frozen.Base, s.recent.Base = f, &s.cache, &s.frozen
 	return s
 }
+
+// trails returns how far the time of its rows and its log is behind the running time.
+func (s *Shard) trails() cluster.Millis { return s.front.scales.Of(s.origin).Trails }
+
+// untied reports whether the node has yet to hear how far that is.
+func (s *Shard) untied() bool { return s.front.scales.Of(s.origin).Awaited }
+
+// time returns one that has surely come for its rows.
+func (s *Shard) time() cluster.Millis {
+	if s.untied() {
+		return s.ledger.Time
+	}
+	return s.front.time - s.trails()
+}
+
+// unsure reports whether that may trail by any amount.
+func (s *Shard) unsure() bool { return s.front.unsure || s.untied() }
 
 // Close refuses all that waits. The leader must have resigned.
 func (s *Shard) Close() {

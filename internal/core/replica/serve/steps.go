@@ -127,7 +127,7 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 		l.proposeIfFull()
 		return
 	}
-	l.openBatch(l.front.time)
+	l.openBatch(l.shard.time())
 	reply := l.tip.Txns.Reply(ruling.Outcome, q.riders, l.front.time+l.front.lead, evaluated)
 	kept := reply
 	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone {
@@ -137,7 +137,7 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 }
 
 func (l *Leader) logStep(s *wire.Step) {
-	l.openBatch(l.front.time)
+	l.openBatch(l.shard.time())
 	l.batch = entry.AppendStep(l.batch, s)
 	was := l.tip.Txns.Get(s.ID)
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)

@@ -97,7 +97,7 @@ func (s *sweep) queuePending() bool {
 // keysPending is the same for the keys.
 func (s *sweep) keysPending() bool {
 	l := s.leader
-	return s.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.front.time))
+	return s.from != nil || (l.tip.NextExpiry != 0 && l.tip.NextExpiry <= max(l.tip.Time, l.shard.time()))
 }
 
 // mayHoldGarbage reports whether the leader has a reason to think so.

@@ -82,7 +82,7 @@ func (s *sweep) endStep() {
 	f := l.front
 	s.running, f.nextSweep = false, f.now
 	if s.endsPass && len(s.found) == 0 {
-		l.openBatch(f.time)
+		l.openBatch(l.shard.time())
 		l.tip.NextExpiry, s.finished, s.endsPass, s.debt = s.nextExpiry, f.now, false, 0
 		l.batch = entry.AppendSwept(l.batch, l.tip.NextExpiry)
 	} else if !s.mayHoldGarbage() {

@@ -135,7 +135,7 @@ func (w *watches) review() {
 // look goes past locks, which the client's command will wait for.
 func (c *condition) look(call *eval.Call) {
 	l := c.watches.leader
-	l.shard.prepareCall(call, l.tip, l.front.time)
+	l.shard.prepareCall(call, l.tip, l.shard.time())
 	call.Locks, c.due = nil, false
 }
 

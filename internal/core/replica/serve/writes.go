@@ -128,7 +128,7 @@ func (l *Leader) admitsWrite(q *request) bool {
 		l.shard.hold(q)
 	case l.shard.group.Config().Parked() && !despiteSeal:
 		l.shard.refuse(q, wire.Parked)
-	case l.front.unsure && !despiteSeal: // its deadline may have passed, and a lifetime would begin too early
+	case l.shard.unsure() && !despiteSeal: // its deadline may have passed, and a lifetime would begin too early
 		l.shard.hold(q)
 	case abandoned || q.Deadline < l.shardTime():
 		l.refuseByTime(q, wire.Late)
@@ -148,7 +148,7 @@ func (l *Leader) admitsWrite(q *request) bool {
 }
 
 // shardTime is what a write's deadline is judged by.
-func (l *Leader) shardTime() cluster.Millis { return max(l.tip.Time, l.front.time) }
+func (l *Leader) shardTime() cluster.Millis { return max(l.tip.Time+l.tip.Trails, l.front.time) }
 
 func (l *Leader) refuseByTime(q *request, status wire.Status) {
 	l.front.reply(q, wire.Reply{Status: status, Term: l.term, Time: l.shardTime()})
@@ -208,6 +208,9 @@ func (l *Leader) openBatch(now cluster.Millis) {
 		l.tip.advance(now)
 		l.batch = entry.AppendTime(l.batch, l.tip.Time)
 	}
+	if trails := l.shard.trails(); trails > l.tip.Trails {
+		l.tip.Trails, l.batch = trails, entry.AppendTrails(l.batch, trails)
+	}
 	if told := l.shard.clock.Ahead(l.tip.Time); told > l.tip.Told {
 		l.tip.Told, l.batch = told, entry.AppendTold(l.batch, told)
 	}
@@ -222,9 +225,9 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 		l.office.Propose(nil)
 	}
 	l.stamps++
-	l.shard.clock.Pass(max(l.tip.Told, eval.MicrosOf(l.front.setBack.until)))
-	l.shard.prepareCall(call, l.tip, l.front.time)
-	if ahead := call.Now - l.front.time; ahead.Sub(0) > wire.DatingSlack && call.Format >= cluster.Format6 {
+	l.shard.clock.Pass(max(l.tip.Told, eval.MicrosOf(l.front.setBack.until-l.shard.trails())))
+	l.shard.prepareCall(call, l.tip, l.shard.time())
+	if ahead := call.Now - l.shard.time(); ahead.Sub(0) > wire.DatingSlack && call.Format >= cluster.Format6 {
 		call.Ahead = ahead
 	}
 	call.Writable, call.Stamp, call.Index = true, (l.last+1)<<16+uint64(l.stamps), l.End()
@@ -233,10 +236,10 @@ func (l *Leader) prepareWrite(call *eval.Call) {
 func (s *Shard) prepareCall(call *eval.Call, at *Ledger, now cluster.Millis) {
 	call.Span, call.Now, call.Keys, call.Due = s.span, max(at.Time, now), at.Keys, at.NextExpiry
 	call.Notify, call.Shut = at.Outbox.kinds(), at.Shut
-	call.Clock, call.Lead, call.Format = &s.clock, s.front.lead, s.front.host.ClusterFormat()
-	call.Recovery, call.OutageSince, call.Unsent = s.group.Config().Recovery(), s.outage.since(s.front.time), s.firstUnsent(at.Outbox)
+	call.Clock, call.Lead, call.Format = &s.clock, s.front.lead+s.trails(), s.front.host.ClusterFormat()
+	call.Recovery, call.OutageSince, call.Unsent = s.group.Config().Recovery(), s.outage.since(s.time()), s.firstUnsent(at.Outbox)
 	call.Locks, call.Index, call.Deleted = at.Txns.Locks(), s.group.Applied(), at.deleted
-	call.Stored, call.Unsure = s.group.Stored(), s.front.unsure
+	call.Stored, call.Unsure = s.group.Stored(), s.unsure()
 }
 
 // inlineCall returns the event loop's one call, cleared.

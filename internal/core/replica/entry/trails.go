@@ -1,0 +1,13 @@
+package entry
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+)
+
+const itemTrails = 41 // milliseconds. It needs cluster.Format7
+
+// AppendTrails adds how far the shard's time is behind the running time.
+func AppendTrails(data []byte, by cluster.Millis) []byte {
+	return codec.AppendUints(data, itemTrails, uint64(by))
+}
