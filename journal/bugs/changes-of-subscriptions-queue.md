@@ -8,9 +8,11 @@
 
 **Fix.** Every change begins at once, and they are confirmed in order (`pubsub.Change`). A gateway's later writes to an exchange wait for the write that carries a new subscription. So does a script, once it comes to that exchange.
 
-Celery reads a result's key before it waits for the message, which has the same name. That read now waits until its gateway's subscription has taken effect. So it finds the result, or gets the message, wherever that is published.
+Celery reads a result's key before it waits for the message, which has the same name. At first that read waited for its gateway's subscription. That missed a read through another gateway, and [hung on parked shards](parked-celery-result-hangs.md).
+Now the subscriber's own gateway reads that key once the subscription has taken effect, and hands its value over if no message has come (`pubsub/recall.go`). Celery stores each message there before it publishes it.
+That costs a read for each such subscription, and a subscriber to a finished task gets a message that Valkey would not send.
 
-**Still open.** A message can overtake an unconfirmed `SUBSCRIBE` if it comes through another gateway, or if the subscription's first write fails in a stall. Celery meets that only if its two connections use different gateways.
+**Still open.** A message can overtake an unconfirmed `SUBSCRIBE` if it comes through another gateway, or if the subscription's first write fails in a stall.
 An exchange cannot count a subscriber that it has not heard of. To keep every unheard message for such a one, and to hand it out by the clocks, was weighed and not built: a subscriber could then get a message from before its `SUBSCRIBE`.
 
 Valkey has the same race. Of 300 messages that were sent at once, a subscriber missed 162 through two gateways, all on a Valkey that was 2 ms from the subscriber, and 42 if that was 2 ms from both clients. With a pause of 2 ms they missed 1, 3 and 1.

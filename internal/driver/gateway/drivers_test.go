@@ -60,11 +60,36 @@ func TestAFailedWatchOfRedisPyDoomsNoLaterCaller(t *testing.T) {
 
 // Its get() does not await the confirmation. It reads the result's key once, and then waits for the message.
 func TestCeleryFindsAResultInItsKeyOrOnItsChannel(t *testing.T) {
-	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
+	for _, sameGateway := range []bool{true, false} {
+		withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
+			sub := dialSlow().as("redis-py").block("select 2", "subscribe celery-task-meta-1")
+			reader := map[bool]func() *peer{true: dialSlow, false: dial}[sameGateway]().as("redis-py")
+			reader.block("select 2", "get celery-task-meta-1").expect("+OK", "nil")
+			dial().block("select 2", "set celery-task-meta-1 done", "publish celery-task-meta-1 done").expect("+OK", "+OK")
+			sub.expect("+OK", "*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]")
+		})
+	}
+}
+
+func TestCeleryGetsAResultOnceThatComesAsItsKeyIsRead(t *testing.T) {
+	withSlowCalls(t, "get", func(uint64) time.Duration { return time.Second }, func(_ *testing.T, dial, dialSlow func() *peer) {
 		sub := dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
-		dialSlow().as("redis-py").block("get celery-task-meta-1").expect("nil")
-		dial().block("set celery-task-meta-1 done", "publish celery-task-meta-1 done").expect("+OK", "1")
-		sub.expect("*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]")
+		dial().block("set celery-task-meta-1 done", "publish celery-task-meta-1 done", "set news old").expect("+OK", "1", "+OK")
+		sub.block("subscribe news").expect("*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]", "*[$subscribe $news 2]")
+		time.Sleep(3 * time.Second)
+		sub.block("ping").expect("*[$pong $]")
+	})
+}
+
+// As on a parked shard, which takes no subscription.
+func TestCeleryReadsAResultWhileItsSubscriptionWaits(t *testing.T) {
+	withSlowSubscriptions(t, everyExchange, func(t *testing.T, dial, dialSlow func() *peer) {
+		dial().do("set", "celery-task-meta-1", "done")
+		began := time.Now()
+		dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
+		if dialSlow().as("redis-py").block("get celery-task-meta-1").expect("$done"); time.Since(began) >= time.Second {
+			t.Error("the read has waited for the subscription")
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -149,5 +150,19 @@ func TestAScriptAcrossShardsCountsASubscriberAfterAnOutage(t *testing.T) {
 				t.Errorf("beside %s, got %v", key, got)
 			}
 		}
+	})
+}
+
+func TestAnUnsubscribeBesideASubscribeKeepsTheOrderOfMessages(t *testing.T) {
+	tags := command.Topic{Name: "{order}"}.Exchanges()[0]
+	withSlowSubscriptions(t, func(exchange uint64) bool { return exchange == tags }, func(_ *testing.T, dial, dialSlow func() *peer) {
+		sub, publisher := dialSlow().block("subscribe {order}placed {order}paid"), dial()
+		sub.expect("*[$subscribe ${order}placed 1]", "*[$subscribe ${order}paid 2]")
+		sub.block("unsubscribe {order}paid", "subscribe room")
+		for n, channel := range []string{"{order}paid", "room", "{order}placed", "{order}paid", "{order}placed"} {
+			publisher.do("publish", channel, strconv.Itoa(n))
+		}
+		sub.expect("*[$message ${order}paid $0]", "*[$unsubscribe ${order}paid 1]", "*[$subscribe $room 2]",
+			"*[$message $room $1]", "*[$message ${order}placed $2]", "*[$message ${order}placed $4]")
 	})
 }

@@ -162,23 +162,20 @@ func (o *op) fencesOnUndeclared(p *pipeline) func(tag uint64) bool {
 }
 
 // fencesOn is for a new command on some tags. If other connections have fenced writes on those, it returns a way to ask whether they have ended.
-// A write also waits for the subscriptions that are being made there. A worker's read waits for those to channels with its tag:
-// Celery reads a result's key before it awaits the message, and must not miss both.
+// A write also waits for the subscriptions that are being made there.
 func (p *pipeline) fencesOn(o *op) (lifted func() bool) {
 	s, first, others := p.shared, o.hash, o.others
 	s.uses.note(first, p.id, p.now, p.sight.unseenSince) // a fence that this misses is raised later, and its connection then finds the use
 	for _, tag := range others {
 		s.uses.note(tag, p.id, p.now, p.sight.unseenSince)
 	}
-	behindJoins, behindChannels := o.write && s.joins.any.Load(), o.persists && !o.write && s.channels.any.Load()
-	if !s.fences.any.Load() && !behindJoins && !behindChannels {
+	behindJoins := o.write && s.joins.any.Load()
+	if !s.fences.any.Load() && !behindJoins {
 		return nil
 	}
 	w := &waiter{wake: p.host.Wake}
 	if behindJoins {
 		s.joins.await(w, first, others, nil)
-	} else if behindChannels {
-		s.channels.await(w, first, others, nil)
 	}
 	if s.fences.await(w, first, others, p.fence); w.fences.Load() == 0 {
 		return nil

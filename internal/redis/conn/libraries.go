@@ -44,6 +44,19 @@ func byCelery(spec *command.Spec, args, names command.Args) bool {
 		(spec.Name == "lpush" && bytes.HasPrefix(args[2], []byte(`{"body": `)) && bytes.Contains(args[2], []byte(`"delivery_tag": `)))
 }
 
+// recallOf returns a read of the key that has a topic's last message, if that is one of Celery's results, or else nil.
+// Its get() awaits no confirmation, and would wait for good for a result that was published before that.
+func (c *session) recallOf(t command.Topic) []byte {
+	if t.Kind != command.Channel || !strings.HasPrefix(c.pipe.labels.Load().library, "redis-py") || !strings.Contains(t.Name, "celery-task-meta-") {
+		return nil
+	}
+	get := command.Words("get", t.Name)
+	if c.login.user.Check(command.Lookup(get[0]), get) != nil {
+		return nil
+	}
+	return command.Body(c.tx.db.In(get))
+}
+
 func byRQ(_ *command.Spec, _, names command.Args) bool {
 	return anyWith(names, bytes.HasPrefix, rqKeys)
 }

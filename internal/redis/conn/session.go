@@ -135,8 +135,7 @@ func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
 	if o.write && !o.patient && c.pipe.company == 1 && !c.reader.Midway() {
 		c.pausedUntil = began + c.shared.WriteHold
 	}
-	leaves := func() bool { return o.persists && !o.write && (c.pipe.hungUp || c.pipe.in.closed) } // since a subscription can take for ever
-	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) || leaves() }, func() {
+	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {
 		if !lifted() {
 			o.refusal = errFenced
 		}

@@ -78,7 +78,7 @@ func subscribe(kind command.TopicKind) handler {
 			var begun *pubsub.Change
 			err := c.permit(command.Lookup(args[0]), args) // its rights may have changed while it waited
 			if err == nil {
-				begun, err = m.Subscribe(topicsOf(kind, args[1:]))
+				begun, err = m.Subscribe(topicsOf(kind, args[1:]), c.recallOf)
 			}
 			if c.conclude(args, nil, err); err == nil {
 				c.track(begun, args)

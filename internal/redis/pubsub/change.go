@@ -3,7 +3,6 @@ package pubsub
 import (
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -22,8 +21,8 @@ type Change struct {
 	ready int
 }
 
-// Subscribe begins to add topics.
-func (s *Subscriber) Subscribe(topics []command.Topic) (*Change, error) {
+// Subscribe begins to add topics. Recall returns a read of the key that keeps a topic's last message, or nil: see recall.go.
+func (s *Subscriber) Subscribe(topics []command.Topic, recall func(command.Topic) []byte) (*Change, error) {
 	h := s.hub
 	h.mu.Lock()
 	defer h.unlock()
@@ -37,6 +36,7 @@ func (s *Subscriber) Subscribe(topics []command.Topic) (*Change, error) {
 	for _, t := range topics {
 		if s.subscriptions[t] == nil {
 			s.subscriptions[t] = s.join(t)
+			s.subscriptions[t].recall = recall(t)
 		}
 		c.subs = append(c.subs, s.subscriptions[t])
 	}
@@ -48,7 +48,6 @@ func (s *Subscriber) join(t command.Topic) *subscription {
 	h, exchanges := s.hub, t.Exchanges()
 	h.made++
 	sub := &subscription{Topic: t, subscriber: s, number: h.made, members: make([]member, len(exchanges))}
-	sub.lift = h.options.Pending(cluster.Hash([]byte(t.Name)))
 	s.all[sub], h.subscribed = true, h.subscribed+sub.bytes()
 	for i, exchange := range exchanges {
 		sub.members[i].subscription = sub

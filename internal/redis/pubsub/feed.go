@@ -43,6 +43,7 @@ type feed struct {
 	renewAt time.Duration
 
 	sorting
+	recalls recalls
 }
 
 // topic is one that subscribers have at one exchange.
@@ -117,10 +118,7 @@ func (m *member) become(next stage) {
 	}
 	if was.moving() {
 		if m.moving--; m.moving == 0 {
-			if s.hub.wake(s); m.lift != nil {
-				m.lift()
-				m.lift = nil
-			}
+			s.hub.wake(s)
 		}
 	}
 	if next == gone {
@@ -183,8 +181,12 @@ func (f *feed) step() {
 
 // call hands a reply to take. It then calls end and takes a step, after a rest if there was no reply or take reports false.
 func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) {
+	f.callAt(f.Exchange, call, take, end)
+}
+
+func (f *feed) callAt(tag uint64, call router.Call, take func(reply []byte) bool, end func()) {
 	h := f.hub
-	call.Tag, call.Done = f.Exchange, func(r router.Result) {
+	call.Tag, call.Done = tag, func(r router.Result) {
 		h.mu.Lock()
 		defer h.unlock()
 		if r.Err == nil && take(r.Body) {
@@ -289,6 +291,7 @@ func (f *feed) take(news *command.News) {
 	if f.rung = f.Heard != news.Latest; !f.rung {
 		f.caughtUp, f.caughtUpAt, f.lagging, f.overdue = f.calls, f.calledAt, false, false
 	}
+	f.stepRecalls()
 	f.hub.passOn()
 }
 
@@ -326,7 +329,9 @@ func (f *feed) settle() bool {
 		switch {
 		case c.stage != c.from:
 		case c.stage == joining:
-			c.become(active)
+			if c.become(active); c.recall != nil {
+				f.recalls.due = append(f.recalls.due, c.member)
+			}
 		default:
 			c.become(gone)
 		}
@@ -340,7 +345,7 @@ func (f *feed) settle() bool {
 func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 	heard.Channel, heard.Payload = bytes.Clone(heard.Channel), bytes.Clone(heard.Payload) // or one would pin its whole frame
 	m := &message{Message: heard}
-	m.publisher, _ = heard.Turn.Place()
+	m.publisher, m.turn = heard.Turn.Place()
 	m.Turn = nil
 	var letters []Letter
 	post := func(t *topic) {

@@ -26,8 +26,6 @@ type Options struct {
 	After   func(time.Duration, func())
 	// Fence holds the gateway's later writes to an exchange back until it is lifted, so that no message overtakes a subscription.
 	Fence func(exchange uint64) (lift func())
-	// Pending is told the tag of each new subscription's topic, until that has taken effect or is given up.
-	Pending func(tag uint64) (lift func())
 	// These bound the memory of the subscriptions, and of the unread messages.
 	SubscribedBytes, UnreadBytes int
 }

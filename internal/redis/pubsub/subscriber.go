@@ -43,9 +43,9 @@ type Subscriber struct {
 	// spell is the last sorter.spell in which one of its feeds was overdue.
 	spell int
 	// early is the mail of subscriptions that the client has not been told of yet, and all that has followed that from the same
-	// exchanges or publishers, which earlyAt has. Backlog is the bytes of all kinds of mail.
+	// exchanges or publishers, which earlyAt has, each with its first number there. Backlog is the bytes of all kinds of mail.
 	early   []Letter
-	earlyAt map[uint64]bool
+	earlyAt map[uint64]uint64
 	backlog int
 	// place is its index in Hub.behind, while it has a backlog.
 	place int
@@ -62,8 +62,8 @@ type subscription struct {
 	// refused means that an exchange had no room for it.
 	confirmed, refused bool
 	endedBy            *Change
-	// lift is from Options.Pending, or nil.
-	lift func()
+	// recall is the read of its topic's last message, until it has had one, or nil.
+	recall []byte
 }
 
 func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(s.Name)) }
@@ -71,9 +71,9 @@ func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(
 // message is one that some mailboxes have.
 type message struct {
 	command.Message
-	// publisher is that of its Turn, or zero.
-	publisher uint64
-	readers   int
+	// publisher and turn are its Turn's place, or zero.
+	publisher, turn uint64
+	readers         int
 }
 
 func (m *message) bytes() int { return messageBytes + len(m.Channel) + len(m.Payload) }
@@ -89,7 +89,7 @@ type Letter struct {
 func (h *Hub) NewSubscriber(wake func()) *Subscriber {
 	return &Subscriber{
 		hub: h, wake: wake, subscriptions: map[command.Topic]*subscription{}, all: map[*subscription]bool{},
-		members: map[*feed]int{}, held: map[Letter]bool{}, earlyAt: map[uint64]bool{},
+		members: map[*feed]int{}, held: map[Letter]bool{}, earlyAt: map[uint64]uint64{},
 	}
 }
 
@@ -206,7 +206,7 @@ func (s *Subscriber) post(to *member, m *message) Letter {
 		h.unread += m.bytes()
 	}
 	h.unread, s.backlog = h.unread+letterBytes, s.backlog+m.bytes()
-	to.letters++
+	to.letters, to.recall = to.letters+1, nil
 	return Letter{&to.Topic, m, to}
 }
 
@@ -219,13 +219,30 @@ func (s *Subscriber) fileIfWanted(l Letter) {
 	}
 }
 
-// file puts a letter with the mail or the early mail.
+// file puts a letter with the mail or the early mail. One that follows early mail was published after the oldest change had begun.
+// If that change ends its subscription, it is dropped: it could only come out of order, or after that change's reply.
 func (s *Subscriber) file(l Letter) {
-	exchange, awaited := l.to.topic.feed.Exchange, s.oldest != nil && l.to.endedBy == s.oldest
-	if !l.to.confirmed || ((s.earlyAt[exchange] || s.earlyAt[l.publisher]) && !awaited) {
-		s.early, s.earlyAt[l.publisher], s.earlyAt[exchange] = append(s.early, l), l.publisher != 0, true
-	} else if s.mail = append(s.mail, l); len(s.mail) == 1 {
+	places := [...]struct{ at, number uint64 }{{l.to.topic.feed.Exchange, l.Number}, {l.publisher, l.turn}}
+	follows := false
+	for _, p := range places {
+		first, known := s.earlyAt[p.at]
+		follows = follows || (known && first <= p.number)
+	}
+	switch {
+	case l.to.confirmed && !follows:
+		if s.mail = append(s.mail, l); len(s.mail) == 1 {
+			s.hub.wake(s)
+		}
+	case l.to.confirmed && s.oldest != nil && l.to.endedBy == s.oldest:
+		s.release([]Letter{l})
 		s.hub.wake(s)
+	default:
+		s.early = append(s.early, l)
+		for _, p := range places {
+			if p.number != 0 {
+				s.earlyAt[p.at] = min(cmp.Or(s.earlyAt[p.at], p.number), p.number)
+			}
+		}
 	}
 }
 
