@@ -2,7 +2,8 @@
 """As former_self_wins.py: six imaged machines are drained into six others, every key is overwritten, and the images elect behind a cut.
 
 There they are drained in turn, and restarted ten times, which is more than a configuration lists. Then the cut heals.
-With the argument `ours` their shards split instead, and they are switched off. The true nodes go through five rolling restarts, each followed by two drains that are cancelled.
+With the argument `six` they are restarted six times.
+With `ours` their shards split instead, and they are switched off. The true nodes go through five rolling restarts, each followed by two drains that are cancelled.
 The cut heals, and the six are switched on again, with live seeds.
 
 Right: 30 s after the cluster has reached them, every gateway serves the values that the true shards confirmed.
@@ -49,7 +50,7 @@ def story():
     time.sleep(8)
     if "ours" not in sys.argv:
         drain(old, old * 2)
-        for i in range(10):
+        for i in range(6 if "six" in sys.argv else 10):
             if not CONTROL:
                 m.kill(*old)
                 start(*old)

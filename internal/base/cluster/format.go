@@ -43,7 +43,7 @@ const Format6 Format = 6
 //   - restores' leases, and tokens whose replies are withheld: the commands _lease, _doubt and _vouch. The command _refilled, and its row
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
-//   - a configuration's revivals, and the atlas's verdicts on them and its word that none has gone unlisted
+//   - a configuration's revivals, a message's era and history, and the atlas's verdicts on them and its word that none has gone unlisted
 //   - appends to a spare copy, and orders of salvages that are repeated seldom
 //   - cells that say that they are in need, the ties between their clocks and the item for those in entries, and shards that move between founded cells
 const Format7 Format = 7

@@ -16,7 +16,7 @@ const (
 	maxVerdicts = 1024
 )
 
-// Revival is a shard's first change of configuration under a leader that has started from a disk. Children inherit it.
+// Revival is a shard's first change of configuration since it went on from disks alone, and not from a running leader. Children inherit it.
 type Revival struct {
 	_     struct{} `cbor:",toarray"`
 	Shard ShardID  `json:"shard"`
@@ -26,11 +26,21 @@ type Revival struct {
 	At Millis `json:"at"`
 	// First means that there was none before, not even under a release that listed none.
 	First bool `json:"first"`
+	// Index is that of the entry which listed it.
+	Index uint64 `json:"index"`
+	// Written is the time of the last write that the disks held. Unanimous means that every voter's disk was heard.
+	Written   Millis `json:"written"`
+	Unanimous bool   `json:"unanimous"`
 }
 
-// compare puts that of a former self first: it is from the earlier version, or else the second start from the same.
+// compare puts that of a former self first: it is from the earlier version or the earlier write, or else the second start from the same.
 func (r Revival) compare(other Revival) int {
-	return cmp.Or(cmp.Compare(r.From, other.From), cmp.Compare(other.At, r.At), cmp.Compare(r.Shard, other.Shard))
+	return cmp.Or(cmp.Compare(r.From, other.From), cmp.Compare(r.Written, other.Written), cmp.Compare(other.At, r.At), cmp.Compare(r.Shard, other.Shard))
+}
+
+// yields is compare where that is a proof. A first start by a mere majority may have left out a write that was never confirmed.
+func (r Revival) yields(to Revival) bool {
+	return r.compare(to) < 0 && (r.From != to.From || r.At >= to.At || r.Unanimous)
 }
 
 // History is how a shard has come to a configuration.
@@ -47,24 +57,63 @@ func (c *Config) History() History {
 	return History{Version: c.Version, Revivals: c.Revivals, Recovery: c.Recovery(), Depth: c.Depth}
 }
 
-// Revive adds a revival to a configuration that is about to be proposed. Native is as in CellSummary.
-func (c *Config) Revive(shard ShardID, date Millis, native bool) {
-	kept := c.Revivals[max(len(c.Revivals)+1-MaxRevivals, 0):]
-	if len(kept) > 0 {
-		date = max(date, kept[len(kept)-1].At+1)
+// Era stands for a history's last revival, and is zero before the first.
+type Era uint32
+
+// era takes four bytes on the wire.
+func (r Revival) era() Era { return Era(uint64(r.At)%(1<<28-1)) + 1 }
+
+// Era returns the present one.
+func (h History) Era() Era {
+	if len(h.Revivals) == 0 {
+		return 0
 	}
-	c.Revivals = append(slices.Clip(kept), Revival{Shard: shard, From: c.Version - 1, At: date, First: native && len(kept) == 0})
+	return h.Revivals[len(h.Revivals)-1].era()
+}
+
+// Has reports whether a history is known to have been through an era.
+func (h History) Has(era Era) bool {
+	return era == 0 || slices.ContainsFunc(h.Revivals, func(r Revival) bool { return r.era() == era })
+}
+
+// GoesOnFrom reports whether a history was revived from another's very version.
+func (h History) GoesOnFrom(other History) bool {
+	return slices.ContainsFunc(h.Revivals, func(r Revival) bool { return r.From == other.Version })
+}
+
+// Contradicts reports whether a history lists a revival in an entry that another, at an earlier version, has applied.
+func (h History) Contradicts(other History, applied uint64) bool {
+	return !h.RecoveredApart(other) && slices.ContainsFunc(h.Revivals, func(r Revival) bool { return r.From >= other.Version && r.Index <= applied })
+}
+
+// HasForgotten reports whether a history's list no longer reaches back to an earlier version, which may or may not be a stage of it.
+func (h History) HasForgotten(earlier History) bool {
+	return len(h.Revivals) >= MaxRevivals && h.Version > earlier.Version && earlier.Version != 0 && !h.tracesBackWith(earlier) && !h.RecoveredApart(earlier)
+}
+
+// MayHaveParted reports whether two histories are shown to be two, or can no longer be shown to be one.
+func (h History) MayHaveParted(other History) bool {
+	return h.parted(other) || h.HasForgotten(other) || other.HasForgotten(h)
+}
+
+// Revive adds a revival to a configuration that is about to be proposed. It sets From, and keeps First only if there is no other.
+func (c *Config) Revive(r Revival) {
+	kept := c.Revivals[max(len(c.Revivals)+1-MaxRevivals, 0):]
+	if r.From = c.Version - 1; len(kept) > 0 {
+		r.At, r.First = max(r.At, kept[len(kept)-1].At+1), false
+	}
+	c.Revivals = append(slices.Clip(kept), r)
 }
 
 // StraysFrom reports whether this is proved to be a former self of another history of some of the same hashes, and by which revival.
 // It never holds between two stages of one history, nor across a recovery, where only an operator can choose.
 func (h History) StraysFrom(other History) (Revival, bool) {
 	own, strays := h.unknownTo(other)
-	if !strays || h.recoveredApart(other) || !h.tracesBackWith(other) {
+	if !strays || h.RecoveredApart(other) || !h.tracesBackWith(other) {
 		return own, false
 	}
 	others, both := other.unknownTo(h)
-	return own, !both || own.compare(others) < 0
+	return own, !both || own.yields(others)
 }
 
 // Yields is StraysFrom without the revival.
@@ -75,14 +124,24 @@ func (h History) Yields(to History) bool {
 
 // Disputes reports whether two histories have parted, and nothing proves which is the former self.
 func (h History) Disputes(other History) bool {
+	return h.parted(other) && !h.Yields(other) && !other.Yields(h)
+}
+
+// Undecided reports whether neither of two histories may be given up for the other.
+func (h History) Undecided(other History) bool {
+	return h.Disputes(other) || h.HasForgotten(other) || other.HasForgotten(h)
+}
+
+func (h History) parted(other History) bool {
 	parts := func(a, b History) bool {
 		_, unknown := a.unknownTo(b)
 		return unknown || (a.Depth > b.Depth && a.Version <= b.Version && a.Version != 0)
 	}
-	return (parts(h, other) || parts(other, h)) && !h.recoveredApart(other) && !h.Yields(other) && !other.Yields(h)
+	return (parts(h, other) || parts(other, h)) && !h.RecoveredApart(other)
 }
 
-func (h History) recoveredApart(other History) bool {
+// RecoveredApart reports whether a recovery lies between two histories.
+func (h History) RecoveredApart(other History) bool {
 	return h.Recovery != other.Recovery || RecoveryBetween(min(h.Version, other.Version), max(h.Version, other.Version))
 }
 

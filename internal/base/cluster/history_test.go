@@ -9,7 +9,7 @@ import (
 func goOn(c Config, changes ...Millis) (stages []Config) {
 	for _, date := range changes {
 		if c = c.Next(); date != 0 {
-			c.Revive(0, date, true)
+			c.Revive(Revival{At: date, First: true})
 		}
 		stages = append(stages, c)
 	}
@@ -55,12 +55,32 @@ func TestAFormerSelfYieldsHoweverFarItHasCome(t *testing.T) {
 
 func TestHistoriesThatPartedUnlistedAreOnlyDisputed(t *testing.T) {
 	upgraded := Config{Version: 8}
-	upgraded.Revive(0, 10, false)
+	upgraded.Revive(Revival{At: 10})
 	often := goOn(Config{Version: 20}, 61, 62, 63, 64, 65, 66, 67, 68, 69)[MaxRevivals]
 	split := goOn(Config{Version: 7, Depth: 1}, 50)[0]
 	for name, pair := range map[string][2]Config{"under an earlier release": {upgraded, {Version: 12}}, "too many revivals ago": {often, split}} {
 		if a, b := pair[0].History(), pair[1].History(); a.Yields(b) || b.Yields(a) || !a.Disputes(b) || !b.Disputes(a) {
 			t.Errorf("%s: %+v and %+v are judged", name, a, b)
+		}
+	}
+}
+
+func TestAHistoryThatHasForgottenWhereItCameFromSucceedsNobody(t *testing.T) {
+	shard, stages := History{Version: 9}, goOn(Config{Version: 7}, 50, 0, 0, 51, 52, 53, 54, 55, 56, 57, 58, 59)
+	for _, former := range stages {
+		if h := former.History(); h.Yields(shard) == h.Undecided(shard) || !shard.MayHaveParted(h) {
+			t.Errorf("%+v passes for a later stage", h)
+		}
+	}
+}
+
+func TestOfTwoStartsFromOneVersionTheOneWithLaterWritesNeverYields(t *testing.T) {
+	for _, unanimous := range []bool{true, false} {
+		first, second := Config{Version: 8}, Config{Version: 8}
+		first.Revive(Revival{At: 50, Written: 10, First: true, Unanimous: unanimous})
+		second.Revive(Revival{At: 60, Written: 20, First: true})
+		if a, b := first.History(), second.History(); b.Yields(a) || a.Yields(b) != unanimous || a.Disputes(b) == unanimous {
+			t.Errorf("%+v and %+v are misjudged", a, b)
 		}
 	}
 }

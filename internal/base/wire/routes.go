@@ -112,7 +112,7 @@ func (route *Route) History() cluster.History {
 
 func encodeRevivals(list []cluster.Revival) (b []byte) {
 	for _, r := range list {
-		b = codec.AppendUints(b, uint64(r.Shard), r.From, uint64(r.At), codec.Flag(r.First))
+		b = codec.AppendUints(b, uint64(r.Shard), r.From, uint64(r.At), codec.Flag(r.First), r.Index, uint64(r.Written), codec.Flag(r.Unanimous))
 	}
 	return b
 }
@@ -121,7 +121,10 @@ func encodeRevivals(list []cluster.Revival) (b []byte) {
 func decodeRevivals(b []byte, outer *codec.Reader) (list []cluster.Revival) {
 	r := codec.NewReader(b)
 	for r.More() {
-		list = append(list, cluster.Revival{Shard: cluster.ShardID(r.Uint()), From: r.Uint(), At: cluster.Millis(r.Uint()), First: r.Bool()})
+		list = append(list, cluster.Revival{
+			Shard: cluster.ShardID(r.Uint()), From: r.Uint(), At: cluster.Millis(r.Uint()), First: r.Bool(),
+			Index: r.Uint(), Written: cluster.Millis(r.Uint()), Unanimous: r.Bool(),
+		})
 	}
 	if r.Err() != nil {
 		outer.Fail()

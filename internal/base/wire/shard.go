@@ -76,6 +76,11 @@ type ShardMessage struct {
 	Leisurely bool
 	// RelayTo asks the receiver of an Append to pass it on to a member. Via is the member that did.
 	RelayTo, Via cluster.ReplicaID
+	// Era is that of the sender's configuration, and History the whole of it, unless the receiver was last heard in the same era.
+	// Reviving is set by a leader that has yet to list a revival. Only that is sent below Format7.
+	Era      cluster.Era
+	Reviving bool
+	History  *cluster.History
 }
 
 // Payload returns the bytes of the entries' data.
@@ -103,7 +108,11 @@ func (m *ShardMessage) appendButLastData(dst []byte) []byte {
 		uint64(m.Kind), uint64(m.Shard), uint64(m.From), uint64(m.To), m.Term, m.Index, m.Commit, m.LogTerm,
 		m.Token, codec.Flag(m.Leisurely), uint64(m.RelayTo), uint64(m.Via),
 		codec.Flag(m.Reject), m.Hint, m.Doubt, m.Keep, uint64(m.Standing),
-	}, min(len(m.Entries), 1))
+		uint64(m.Era), codec.Flag(m.Reviving), codec.Flag(m.History != nil),
+	}, int(codec.Flag(m.History != nil))+min(len(m.Entries), 1))
+	if m.History != nil {
+		dst = codec.AppendBytes(dst, codec.Marshal(m.History))
+	}
 	if len(m.Entries) == 0 {
 		return dst
 	}
@@ -119,6 +128,12 @@ func (m *ShardMessage) read(r *codec.Reader) {
 		Term: f.Uint(), Index: f.Uint(), Commit: f.Uint(), LogTerm: f.Uint(),
 		Token: f.Uint(), Leisurely: f.Bool(), RelayTo: cluster.ReplicaID(f.Uint()), Via: cluster.ReplicaID(f.Uint()),
 		Reject: f.Bool(), Hint: f.Uint(), Doubt: f.Uint(), Keep: f.Uint(), Standing: cluster.Standing(f.Uint()),
+		Era: cluster.Era(f.Uint()), Reviving: f.Bool(),
+	}
+	if f.Bool() {
+		if m.History = new(cluster.History); codec.Unmarshal(f.Bytes(), m.History) != nil {
+			r.Fail()
+		}
 	}
 	entries := codec.NewReader(f.Bytes())
 	if f.End(); kind >= uint64(unknownShardKind) {

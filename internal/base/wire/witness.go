@@ -25,7 +25,8 @@ type ReplicaName struct {
 
 // RemovedBy reports whether a configuration has removed the replica, and is not that of a former self.
 func (n ReplicaName) RemovedBy(c *cluster.Config) bool {
-	return c.Removed(n.Replica) && !c.History().Yields(n.History) && (c.Version > n.History.Version || !c.History().Disputes(n.History))
+	h := c.History()
+	return c.Removed(n.Replica) && !h.Yields(n.History) && !h.HasForgotten(n.History) && (c.Version > n.History.Version || !h.Disputes(n.History))
 }
 
 // Recollection answers a Progress of run Run with the latest batch that any other run of that node reported.

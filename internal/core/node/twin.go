@@ -50,9 +50,15 @@ func (r *rivalry) notePong(from cluster.NodeID, pong *wire.Pong) {
 
 // canCarry reports whether another node has said that it can vote in the shard of one of this node's replicas. One that
 // is behind does not count: it may be in a configuration that needs this process, and have nobody else to learn better from.
+// One of another era may be of another history.
 func (r *rivalry) canCarry(id cluster.NodeID, own wire.AdmittedReplica) bool {
-	return slices.ContainsFunc(r.admitted[id], func(a wire.AdmittedReplica) bool { return a.Shard == own.Shard && a.Version >= own.Version })
+	return slices.ContainsFunc(r.admitted[id], func(a wire.AdmittedReplica) bool {
+		return a.Shard == own.Shard && a.Era == own.Era && a.Version >= own.Version
+	})
 }
+
+// outbid reports whether the node is deciding. It takes no requests meanwhile, since it may be part of a copy of its cell.
+func (r *rivalry) outbid() bool { return r.answered != nil }
 
 func (r *rivalry) noteTwinAt(addr string) {
 	if addr != "" && addr != r.Self().Addr {

@@ -11,9 +11,9 @@ import (
 
 // Verdicts on former selves are kept in the atlas, so they reach every node, however late it returns.
 
-// publish puts those of this node's planner in its row, and tells every cell at once.
+// publish puts those of this node's planner or leaders in its row, and tells every cell at once.
 func (c *cells) publish(revivals []cluster.Revival) {
-	if len(revivals) == 0 {
+	if revivals = slices.DeleteFunc(revivals, func(r cluster.Revival) bool { return c.disproved[r] }); len(revivals) == 0 {
 		return
 	}
 	row := c.atlas[c.Self().Cell]
@@ -48,6 +48,7 @@ func (n *Node) heedVerdicts() {
 	if p := n.planning.planner; p != nil {
 		c.publish(planner.Verdicts(p))
 	}
+	c.publish(replica.Verdicts(n.host))
 	news := len(c.disproved) > c.heeded
 	if c.heeded = len(c.disproved); news || (c.heeded > 0 && n.now.Mono >= c.next) {
 		replica.DropFormerSelves(n.host, c.disproved)

@@ -35,8 +35,14 @@ func disputedBy(p *Planner, id cluster.ShardID, h cluster.History) (cluster.Shar
 }
 
 // contest reports whether a leader's report is disputed.
-func contest(p *Planner, r *wire.ShardReport) bool {
+func contest(p *Planner, from *machine, r *wire.ShardReport) bool {
 	known, disputed := disputedBy(p, r.Shard, r.Config.History())
+	if s := p.shard(r.Shard); !disputed && s != nil && p.now < min(s.formerUntil, p.Court.disputes.until) && s.known() && apart(p, s, r) {
+		known, disputed = r.Shard, true
+	} else if !disputed && servesBeside(p, from, r) {
+		noteDouble(p, from, r)
+		return true
+	}
 	// Another cell hears of it only if this one has the shard, and claims it.
 	disputed = disputed && p.shard(known) != nil
 	if disputed {

@@ -81,15 +81,17 @@ func (p *Planner) forked(s *shard) bool {
 
 // lives reports whether a configuration may have a majority that answers and is not fenced.
 func (f *fleet) lives(c *cluster.Config) bool {
-	return c.Quorum(c.Select(func(member *cluster.Member) bool {
-		m := f.byID[member.Node]
-		return m == nil || (!m.silent() && !m.Fenced)
-	}))
+	return c.Quorum(c.Select(f.mayLive))
+}
+
+func (f *fleet) mayLive(member *cluster.Member) bool {
+	m := f.byID[member.Node]
+	return m == nil || (!m.silent() && !m.Fenced)
 }
 
 // mayBeForked reports whether a rival could be about to show itself, on a machine that has only just appeared.
 func (p *Planner) mayBeForked(s *shard) bool {
-	return s.config.Rebuilt() && slices.ContainsFunc(p.fleet.machines, func(m *machine) bool {
+	return p.Court.doubleOf(s.id) != nil || s.config.Rebuilt() && slices.ContainsFunc(p.fleet.machines, func(m *machine) bool {
 		return !m.silent() && !m.synced && p.now-m.answeringSince < firstReportWithin
 	})
 }
@@ -108,7 +110,7 @@ func (p *Planner) halted() (ids []cluster.ShardID) {
 func (p *Planner) resumed(halted []cluster.ShardID) (ids []cluster.ShardID) {
 	for _, id := range halted {
 		// A planner that is new may not have met the rival yet, and one without a leader does not show itself.
-		if s := p.shard(id); s != nil && p.vouched(s) && !p.forked(s) && (s.rival != nil || (!s.config.Rebuilt() && p.fleet.allHaveReported())) {
+		if s := p.shard(id); s != nil && p.vouched(s) && !p.forked(s) && p.Court.doubleOf(id) == nil && (s.rival != nil || (!s.config.Rebuilt() && p.fleet.allHaveReported())) {
 			ids = append(ids, id)
 		}
 	}
@@ -144,7 +146,10 @@ func (p *Planner) whyKept(s *shard) string {
 	for _, m := range p.keepersOf(s) {
 		names = append(names, m.name())
 	}
-	slices.Sort(names)
+	if slices.Sort(names); len(s.config.Skipped) == 0 {
+		return fmt.Sprintf("all its voters have restarted too often to tell whether the copies on %s are only old: empty those machines if they were away, or stop the others if they run on snapshots",
+			strings.Join(names, ", "))
+	}
 	return fmt.Sprintf("`recover` rebuilt it without knowing of the copies on %s, which may have saved writes that it lacks: stop the machines of the history that you give up",
 		strings.Join(names, ", "))
 }

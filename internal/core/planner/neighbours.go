@@ -190,7 +190,7 @@ func (n *neighbours) claim(cell cluster.CellID, held wire.Holding, history clust
 	if s != nil {
 		other = lodger{Holding: n.holding(s), cell: p.cell}
 	}
-	disputed := history.Disputes(historyOf(p, held.Shard))
+	disputed := history.Undecided(historyOf(p, held.Shard))
 	switch {
 	case other.cell != cell && (held.Rivals(other.Holding) || (disputed && held.Serves && other.Serves)) && (s != nil || n.heard(other.cell)):
 		forked := &wire.Ruling{Forked: []cluster.ShardID{held.Shard}}

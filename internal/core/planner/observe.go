@@ -59,7 +59,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	for _, stray := range r.Strays {
 		p.observeStray(m, stray)
 	}
-	ack := wire.ReportAck{Halted: p.halted(), Resumed: p.resumed(r.Halted)}
+	ack := wire.ReportAck{Challenged: tryDoubles(p, m, r), Halted: p.halted(), Resumed: p.resumed(r.Halted)}
 	if !m.synced && (m.askedAt == 0 || p.now-m.askedAt >= askAgainAfter+p.slack) {
 		ack.WantFull, ack.Seq, m.askedAt = true, r.Seq, p.now
 	}
@@ -71,14 +71,14 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 	// A machine that a recovery did not know to fence may still lead a shard's former self. That is kept while it has a majority.
 	for i := range r.Shards {
 		c, s := &r.Shards[i].Config, p.shard(r.Shards[i].Shard)
-		if leader := c.On(from); leader != nil && s != nil && !c.History().Disputes(s.config.History()) && (!c.Predates(&s.config) || !p.fleet.lives(c)) {
+		if leader := c.On(from); leader != nil && s != nil && !c.History().Undecided(s.config.History()) && (!c.Predates(&s.config) || !p.fleet.lives(c)) {
 			if stray := (wire.Stray{Shard: s.id, Replica: leader.ID}); mayDelete(p, stray, m) {
 				ack.Removed = append(ack.Removed, stray)
 				p.Neighbours.disband(formerSelf{s.id, from, *c})
 			}
 		}
 	}
-	if !ack.WantFull && ack.Removed == nil && ack.Halted == nil && ack.Resumed == nil {
+	if !ack.WantFull && ack.Removed == nil && ack.Halted == nil && ack.Resumed == nil && ack.Challenged == nil {
 		return nil
 	}
 	return new(ack)
@@ -87,10 +87,10 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 // mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
-	if s != nil && stray.History != nil && (s.config.History().Yields(*stray.History) || s.config.History().Disputes(*stray.History)) {
+	if s != nil && stray.History != nil && (s.config.History().Yields(*stray.History) || s.config.History().Undecided(*stray.History)) {
 		return false
 	}
-	if s != nil && stray.Replica == cluster.Salvaged && s.needsSpareOn(on) {
+	if p.Court.doubleOf(stray.Shard) != nil || (s != nil && stray.Replica == cluster.Salvaged && s.needsSpareOn(on)) {
 		return false
 	}
 	return s != nil && s.config.Disowns(stray.Replica, on.ID) && membership.Keeping{Saves: p.examine(s).state >= degraded, Lasts: s.lasts(p.now)}.MayDelete()
@@ -133,7 +133,7 @@ func (p *Planner) observeStray(from *machine, stray wire.Stray) {
 		p.Neighbours.noteStray(from, stray)
 		return
 	}
-	if s.config.Foreign(stray.Replica) {
+	if s.config.Foreign(stray.Replica) || (stray.History != nil && s.config.History().HasForgotten(*stray.History)) {
 		p.noteKeeper(s, from)
 	}
 	if stray.Waits > 0 {
@@ -184,7 +184,7 @@ func (s *shard) setLeader(m *machine) {
 }
 
 func (p *Planner) observeShard(from *machine, r *wire.ShardReport) {
-	if !believe(p, r.Shard, r.Config.History(), r.Service != wire.ServesNothing) || contest(p, r) {
+	if !believe(p, r.Shard, r.Config.History(), r.Service != wire.ServesNothing) || contest(p, from, r) {
 		return
 	}
 	s := adopt(p, r)

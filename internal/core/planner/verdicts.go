@@ -26,6 +26,7 @@ type court struct {
 	charges  []charge
 	verdicts []cluster.Revival
 	disputes disputes
+	doubles  []double
 }
 
 // historyOf returns what a planner knows of a shard, in whichever cell.
@@ -95,7 +96,7 @@ func believeStray(p *Planner, stray wire.Stray) bool {
 	if stray.History == nil {
 		return true
 	}
-	if s := p.shard(stray.Shard); s != nil && (s.config.History().Yields(*stray.History) || (stray.Votes && stray.History.Version > s.config.Version && s.config.History().Disputes(*stray.History))) {
+	if s := p.shard(stray.Shard); s != nil && (s.config.History().Yields(*stray.History) || (stray.Votes && stray.History.Version > s.config.Version && s.config.History().Undecided(*stray.History))) {
 		s.formerUntil, p.anyRival = p.now+tidingsFor, true
 	}
 	return !isFormer(p, stray.Shard, *stray.History)

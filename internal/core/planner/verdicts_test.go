@@ -61,13 +61,25 @@ func TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped(t *testing.T) {
 	}
 }
 
-func TestOpenBugBelowFormat7TheHigherVersionWins(t *testing.T) {
-	cells := newThreeCells()
-	r, former := cells[0], cells[1]
-	r.Observe(r.self, r.leads(1, 12, 1))
-	r.Observe(former.self, former.leads(1, 30, 1))
-	if r.shard(0).config.Version == 30 && r.halted() == nil {
-		t.Skip("expected to fail: with no revival listed, a former self passes for the later stage (journal/bugs/former-self-wins.md)")
+// No revival is listed, as below format 7.
+func TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		cells := newThreeCells()
+		r, other := cells[0], cells[1]
+		r.Observe(r.self, r.leads(1, 12, 1))
+		r.Observe(other.self, other.leads(1, 30, 1))
+		if ack := r.Observe(r.self, &wire.Report{Seq: 2}); r.shard(0).config.Version == 30 || ack == nil || ack.Challenged == nil || ack.Halted != nil {
+			t.Fatalf("the planner goes by version %d, and says %+v", r.shard(0).config.Version, ack)
+		}
+		if commits {
+			if ack := r.Observe(r.self, r.leads(3, 13, 1)); ack == nil || ack.Halted == nil || ack.Removed != nil {
+				t.Errorf("a leader that has committed is told %+v", ack)
+			}
+			continue
+		}
+		r.Observe(r.self, &wire.Report{Seq: 3, Resigned: []cluster.ShardID{0}})
+		if ack := r.Observe(other.self, &wire.Report{Seq: 2}); ack == nil || !ack.WantFull || ack.Halted != nil {
+			t.Errorf("the successor of a deposed leader is told %+v", ack)
+		}
 	}
-	t.Error("the bug no longer shows: make this a plain test")
 }

@@ -3,10 +3,7 @@ package replica
 import (
 	"maps"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -28,24 +25,6 @@ func (h *Host) KnowsRemoved(name wire.ReplicaName) bool {
 	return r != nil && name.RemovedBy(&r.state.Config)
 }
 
-// signRemoval has a notice carry its sender's history as an entry, if that may be a former self's.
-func signRemoval(r *Replica, notice *wire.ShardMessage) {
-	if c := &r.state.Config; c.Revivals != nil {
-		notice.Entries = wire.OneEntry(0, 0, raftpb.EntryNormal, codec.Marshal(c.History()))
-	}
-}
-
-func fromFormerSelf(r *Replica, notice *wire.ShardMessage) bool {
-	var sender cluster.History
-	return len(notice.Entries) == 1 && codec.Unmarshal(notice.Entries[0].Data, &sender) == nil && resists(r, sender)
-}
-
-// resists reports whether another history may not remove or replace a replica.
-func resists(r *Replica, other cluster.History) bool {
-	own := r.state.Config.History()
-	return other.Yields(own) || (other.Disputes(own) && r.state.Life&blankBit == 0)
-}
-
 // SetAside takes the voice from a replica that has been removed. It keeps its rows until its shard can do without them.
 func (h *Host) SetAside(name wire.ReplicaName) {
 	if r := h.Replica(name.Shard); r != nil && r.ID() == name.Replica {
@@ -54,30 +33,62 @@ func (h *Host) SetAside(name wire.ReplicaName) {
 	}
 }
 
-// listRevival completes a configuration that is about to be proposed. Any disk may be an old one, so it does not matter how the replica came to count.
+// outset is what a replica's run has gone on from.
+type outset struct {
+	// unlisted means that the shard may have gone on from disks alone, any of which may be old, and has not listed that.
+	// Unanimous means that doubtful voters did so, which takes them all.
+	unlisted, unanimous bool
+	// term is that on its disk, and written the time of the last write up to that term.
+	term    uint64
+	written cluster.Millis
+}
+
+func outsetOf(r *Replica) outset {
+	return outset{unlisted: true, term: r.Term(), written: r.state.Ledger.Time}
+}
+
+// noteAdmission is for a leader that is about to count a doubtful voter. If those decide, it owes a revival even if it has never stopped.
+func noteAdmission(l *leader) {
+	r, founding := l.r, l.r.voice.tokens.latestApplied == 0
+	if founding || l.config().Quorum(l.members(func(f *follower) bool { return !f.trial.pending() })) {
+		return
+	}
+	if !r.outset.unlisted {
+		r.outset = outsetOf(r)
+	}
+	r.outset.unanimous = true
+}
+
+// listRevival completes a configuration that is about to be proposed.
 func listRevival(r *Replica, next *cluster.Config) {
 	if revives(r) {
-		next.Revive(r.shard, r.host.date, r.host.Native)
+		next.Revive(cluster.Revival{
+			Shard: r.shard, At: r.host.date, First: r.host.Native, Index: r.leader.last + 1, Written: r.outset.written, Unanimous: r.outset.unanimous,
+		})
 	}
 }
 
-func revives(r *Replica) bool {
-	_, opened := r.host.opened[r.shard]
-	return opened && r.host.Format >= cluster.Format7
-}
+func revives(r *Replica) bool { return r.outset.unlisted && r.host.Format >= cluster.Format7 }
 
-// owesRevival reports whether a leader may be the first since its voters started, and so lists the revival without waiting for a change.
+// owesChange reports whether a leader changes the configuration only to tell its history from another.
 // A former self may have a voter that the shard still has too, and nothing else would tell that from a sound one.
-func owesRevival(r *Replica) bool {
+func owesChange(r *Replica) bool {
 	c := &r.state.Config
-	return revives(r) && !r.election.followed && r.voice.doubt == 0 && !c.Joint() && !c.Parked()
+	return (revives(r) || r.kinship.challenged) && r.voice.doubt == 0 && !c.Joint() && !c.Parked()
 }
 
 // noteRevival is for a configuration of some term that is being applied. If that was proposed since the start, its leader has listed any revival.
 func noteRevival(r *Replica, term uint64) {
-	fresh := term > r.host.opened[r.shard] || (r.leader != nil && term == r.leader.term)
+	fresh := term > r.outset.term || (r.leader != nil && term == r.leader.term)
 	if r.phase == running && r.voice.doubt == 0 && fresh && r.host.Format >= cluster.Format7 {
-		delete(r.host.opened, r.shard)
+		r.outset.unlisted = false
+	}
+}
+
+// noteUnbroken is for a message of a replica's leader. One that owes no revival passes that on, so a rolling restart lists none.
+func noteUnbroken(r *Replica, m *wire.ShardMessage) {
+	if revives(r) && !m.Reviving && m.Term >= r.Term() {
+		r.outset.unlisted = false
 	}
 }
 

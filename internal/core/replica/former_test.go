@@ -11,7 +11,8 @@ func TestALeaderListsItsRevivalOnceInAnyTerm(t *testing.T) {
 	w := newStory(t)
 	w.narrate("OK", "cluster 5 5", "send 1 SET k v")
 	for _, m := range w.machines {
-		m.host.Format, m.host.opened = cluster.Format7, map[cluster.ShardID]uint64{0: 100}
+		r := m.host.Replica(0)
+		m.host.Format, r.outset.unlisted, r.outset.term = cluster.Format7, true, 100
 	}
 	w.narrate("OK", "send 1 SET k v", "wait 300ms")
 	for _, m := range w.machines {

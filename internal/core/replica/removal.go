@@ -26,7 +26,7 @@ func (r *Replica) removalNotice(to cluster.ReplicaID) *wire.ShardMessage {
 	if r.state.Config.Rebuilt() {
 		notice.Hint = uint64(r.ID())
 	}
-	signRemoval(r, notice)
+	r.kinship.sign(r, notice)
 	return notice
 }
 

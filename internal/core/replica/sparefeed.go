@@ -39,6 +39,7 @@ func (f *spareFeed) append(r *Replica, m *wire.ShardMessage) {
 	m.Kind, m.Shard, m.From, m.To, m.Term, m.Commit = wire.Append, r.shard, r.ID(), cluster.Salvaged, r.leader.term, r.Applied()
 	m.LogTerm, _ = r.log.term(m.Index)
 	r.voice.sign(m)
+	r.kinship.sign(r, m)
 	r.host.send(f.to, m)
 }
 

@@ -51,9 +51,7 @@ func halve(r *Replica, at wire.LogEnd, d *entry.Division) *Replica {
 	r.hashes, r.state.Splits = h.Spec.Hashes(r.shard, config.Depth), append(slices.Clip(r.state.Splits), at)
 	r.span = r.hashes.Span()
 	h.put(child)
-	if term, opened := h.opened[r.shard]; opened {
-		h.opened[child.shard] = term
-	}
+	child.outset = r.outset
 	h.checkpoints.awaitSplit(r, child)
 	return child
 }

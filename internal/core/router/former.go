@@ -16,7 +16,7 @@ func (d *directory) believe(route *wire.Route) bool {
 		// The router may have heard of a split without its configuration, so a greater depth of its own proves nothing.
 		s, told := d.shards[part.Shard], route.History()
 		known := cluster.History{Version: s.epoch, Revivals: s.revivals, Recovery: s.recovery, Depth: min(s.depth, route.Depth)}
-		if disputed := told.Disputes(known); told.Yields(known) || (disputed && !d.allRefused(s)) {
+		if disputed := told.Undecided(known); told.Yields(known) || (disputed && !d.allRefused(s)) {
 			return false
 		} else if known.Yields(told) || (disputed && route.Epoch > s.epoch) {
 			former = append(former, s)

@@ -248,35 +248,49 @@ func TestAVoterThatHasServedAFormerSelfIsReplaced(t *testing.T) {
 	})
 }
 
-// Every machine is started a second time from a snapshot, behind a cut, and the copies have each other as seeds.
-func TestOpenBugACopyOfAWholeCellCorruptsItOnContact(t *testing.T) {
-	spoiled := 0
-	for seed := range uint64(4) {
-		inFleet(t, seed, 6, 1, 4, func(w *world) {
-			w.setup.onDemand, w.setup.profile, w.promisesOnly = 0, scripted, true
-			w.foundAndSettle()
-			w.startTraffic()
-			taken := snapshot(w.running())
-			s := afterReplacing(w, 0)
-			s.endTraffic()
-			var twins []*machine
-			for i, m := range taken.of {
-				twins = append(twins, s.addTwin(m, taken.images[i]))
-			}
-			mend := s.sever(hostsOf(twins)...)
-			s.unobserved, s.seeds.fixed, s.seeds.only = true, []string{twins[0].facts.Addr, twins[1].facts.Addr, taken.of[0].facts.Addr}, true
-			for _, m := range twins {
-				s.crash(m)
-				s.boot(m)
-			}
-			s.pass(unheardFor)
-			mend()
-			if s.pass(time.Minute); s.divergent() != nil {
-				spoiled++
-			}
-		})
+// copyCell starts every machine a second time from a snapshot, behind a cut. The copies have each other as seeds, and one original.
+func (s *stage) copyCell(taken *snapshots, meanwhile func(s *stage, originals, copies []*machine)) {
+	s.endTraffic()
+	var twins []*machine
+	for i, m := range taken.of {
+		twins = append(twins, s.addTwin(m, taken.images[i]))
 	}
-	if spoiled > 0 {
-		t.Skipf("expected to fail: in %d of 4 runs a shard's replicas hold different rows (journal/bugs/copy-of-a-whole-cell.md)", spoiled)
+	mend := s.sever(hostsOf(twins)...)
+	s.unobserved, s.seeds.fixed, s.seeds.only = true, []string{twins[0].facts.Addr, twins[1].facts.Addr, taken.of[0].facts.Addr}, true
+	s.cutPowerOf(twins)
+	s.reachedIf(slices.ContainsFunc(twins, func(m *machine) bool { return m.node.Stats().Leaders > 0 }), cellRestored)
+	meanwhile(s, taken.of, twins)
+	mend()
+	if s.pass(time.Minute); s.divergent() != nil {
+		fail("a former self lives on", "%v", s.divergent())
+	}
+	s.unobserved = false
+}
+
+func (s *stage) cutPowerOf(machines []*machine) {
+	for _, m := range machines {
+		s.crash(m)
+	}
+	for _, m := range machines {
+		s.boot(m)
+	}
+	s.pass(unheardFor)
+}
+
+func TestACopyOfAWholeCellGivesWayOnContact(t *testing.T) {
+	for name, meanwhile := range map[string]func(s *stage, originals, copies []*machine){
+		"at once":              func(*stage, []*machine, []*machine) {},
+		"after its power loss": func(s *stage, _, copies []*machine) { s.cutPowerOf(copies) },
+		"after the cell's":     func(s *stage, originals, _ []*machine) { s.cutPowerOf(originals) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tellRevival(t, cellRestored, func(w *world) {
+				w.promisesOnly = true
+				w.pass(10 * time.Second)
+				taken := snapshot(w.running())
+				afterReplacing(w, 0).copyCell(taken, meanwhile)
+			})
+		})
 	}
 }
