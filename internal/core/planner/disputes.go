@@ -55,7 +55,7 @@ func contest(p *Planner, from *machine, r *wire.ShardReport) bool {
 
 // contestUnborn is for a child that was reported before the parent, which has yet to split it off.
 func contestUnborn(p *Planner, parent *wire.ShardReport, child *shard) {
-	if child == nil {
+	if child == nil || child.term == 0 { // until its leader reports, it only has its parent's last version
 		return
 	}
 	if r, strays := child.config.History().StraysFrom(parent.Config.History()); strays {

@@ -83,3 +83,15 @@ func TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged(t *testing.T) {
 		}
 	}
 }
+
+// The planner has yet to hear the child's own leader.
+func TestALateReportFromBeforeASplitDisputesNoChild(t *testing.T) {
+	r := newRig(1)
+	split := r.leads(1, 6, 2)
+	split.Shards[0].Config.Depth = 1
+	r.Observe(1, r.leads(1, 5, 1))
+	r.Observe(2, split)
+	if r.Observe(1, r.leads(2, 5, 1)); r.shard(1) == nil || r.halted() != nil {
+		t.Errorf("the shards %v are halted", r.halted())
+	}
+}
