@@ -40,7 +40,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/replica/former.go", "return (revives(r) || ", "return (false || "}},
 		"a replica acts on any history's messages": {simulated("TestACopyOfAWholeCellGivesWayOnContact", ""),
 			edit{"core/replica/kinship.go", "case m.Era == k.era:", "case true:"}},
-		"the higher version of two that serve wins": {planned("TestOfTwoGroupsThatServeAShard", "goes by version 30"),
+		"the higher version of two that serve wins": {planned("TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged", "goes by version 30"),
 			edit{"core/planner/doubles.go", "return apart(p, s, r) || ", "return "}},
 		"a shutdown crowds a zone": {simulated("TestAShutdownInALoopOutlastsAZone", "a shard stays down"),
 			edit{"core/membership/linger.go", "return conditions[voter].Lingering && ", "return false && "}},
