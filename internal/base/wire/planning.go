@@ -225,6 +225,8 @@ type Fetch struct {
 	Applied uint64 `cbor:",omitempty"`
 	// Every, unless it is zero, is the longest until a salvage's order is repeated. It needs Format7.
 	Every time.Duration `cbor:",omitempty"`
+	// Late, in an offer, says that leaders are too slow to move all of the sender's shards. It needs Format7.
+	Late bool `cbor:",omitempty"`
 }
 
 // LogEnd names the last entry of a log.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/replica/move"
@@ -72,6 +73,9 @@ func (f *fetch) first() bool { return f.Urgency.Safe == 0 }
 
 func (f *fetch) class() wire.Class { return wire.ClassOf(f.Urgency, len(f.Sources)) }
 
+// rank puts the offers that only fill the gaps between rescues behind other first copies.
+func (f *fetch) rank() uint64 { return codec.Flag(f.Late) + 2*codec.Flag(!f.first()) }
+
 // onFetch queues a snapshot, or brings its order up to date.
 func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 	if p := q.roster.Get(leader); order.Replica == cluster.Salvaged && order.Urgency.Deadline != 0 && p != nil && p.Deadline == 0 {
@@ -122,7 +126,7 @@ func (q *fetches) refuse(leader cluster.NodeID, order *wire.Fetch) { q.answer(le
 
 func (q *fetches) answer(leader cluster.NodeID, order *wire.Fetch, refuses bool) {
 	m := wire.ShardMessage{Kind: wire.Missing, Reject: refuses, Shard: order.Shard, From: order.Replica, To: order.Leader}
-	if order.Replica == cluster.Salvaged && q.now.Mono < q.offers.usedUntil {
+	if order.Replica == cluster.Salvaged && q.offers.busyFor(order, q.now.Mono) {
 		m.Index = 1
 	}
 	q.out.Shard(q.roster.Contact(leader), &m)
@@ -164,9 +168,10 @@ func (q *fetches) tick() time.Duration {
 		return false
 	})
 	maps.DeleteFunc(q.busyUntil, func(_ cluster.NodeID, until time.Duration) bool { return q.now.Mono >= until })
+	q.offers.noteQueue(q.queue, q.now.Mono)
 	q.steer()
 	slices.SortStableFunc(q.queue, func(a, b *fetch) int {
-		return cmp.Or(cmp.Compare(a.class(), b.class()), a.Urgency.Compare(b.Urgency))
+		return cmp.Or(cmp.Compare(a.class(), b.class()), cmp.Compare(a.rank(), b.rank()), a.Urgency.Compare(b.Urgency))
 	})
 	for _, f := range q.queue {
 		q.next = min(q.next, q.now.Mono+move.OrderInterval)

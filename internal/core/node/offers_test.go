@@ -11,7 +11,7 @@ import (
 
 func TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine(t *testing.T) {
 	const ordersEnd = 5 * time.Second
-	for safe, want := range []time.Duration{ordersEnd + 2*offerTime, offerTime} {
+	for safe, want := range []time.Duration{ordersEnd + 2*move.OfferTime, move.OfferTime} {
 		var o offers
 		offered, now := &wire.Fetch{Replica: cluster.Salvaged, Led: true}, time.Duration(0)
 		for ; o.refuses(offered, now) || o.putsOff(offered, now); now += move.OrderInterval {
@@ -22,7 +22,7 @@ func TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine(t *testing.T) {
 		if (now - want).Abs() > move.OrderInterval {
 			t.Errorf("beside a copy of a shard with %d safe ones, it is taken after %v, want %v", safe, now, want)
 		}
-		if !o.putsOff(offered, now+offerTime) {
+		if !o.putsOff(offered, now+move.OfferTime) {
 			t.Error("an offer that had lapsed is taken at once")
 		}
 	}

@@ -74,6 +74,7 @@ func (s *salvage) tick(r *Replica) {
 		return
 	}
 	s.pending = true
+	s.reminders.keepFor(heirs)
 	votersTurn := s.takeVotersTurn(r)
 	for i, to := range heirs {
 		if h.Roster.Check(to.ID); !votersTurn && slices.Contains(c.VoterNodes(), to.ID) { // after a mass loss it may be dead, with no neighbour left to say so
@@ -90,11 +91,9 @@ func (s *salvage) tick(r *Replica) {
 		}
 		order := &wire.Fetch{
 			Shard: r.shard, Depth: c.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
-			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
+			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID}, Late: led && h.backlog.late,
 		}
-		if s.reminders.due(h, to.ID, order) {
-			h.Out.Control(to.Contact(), order)
-		}
+		s.reminders.send(h, to, order)
 	}
 }
 

@@ -38,7 +38,7 @@ func (r *Roster) recallNow(p *Peer) {
 	if p.Gone {
 		longest = 10 * time.Second
 	}
-	r.ping(p)
+	r.Ping(p)
 	p.probe.nextPing = r.now + min(max(r.SuspicionTimeout(), r.now-p.SilentSince), longest)
 }
 

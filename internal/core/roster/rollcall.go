@@ -69,7 +69,7 @@ func (r *Roster) CallRoll() {
 	at, left := r.rand.IntN(len(r.peers)), rollCallSize
 	for i := 0; i < len(r.peers) && left > 0; i++ {
 		if p := r.peers[(at+i)%len(r.peers)]; p != r.self && !p.Suspect(r.now) {
-			r.ping(p)
+			r.Ping(p)
 			left--
 		}
 	}

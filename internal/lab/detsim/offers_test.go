@@ -43,13 +43,15 @@ func lostOnThinLinks(t *testing.T, linkRate int, wave func(w *world, holders []*
 	return lost
 }
 
-// On the widest of these links, the rescue may get through even beside an offer from every replica.
-func TestOffersDoNotJamTheRescue(t *testing.T) {
+func mustKeepAllOnThinLinks(t *testing.T, crashed int, linkRates ...int) {
 	costly(t)
 	t.Parallel()
-	for _, linkRate := range []int{200_000, 150_000, 100_000} {
+	for _, linkRate := range linkRates {
 		if lost := lostOnThinLinks(t, linkRate, func(w *world, holders []*machine) {
-			for _, m := range holders {
+			for _, m := range holders[:crashed] {
+				w.crash(m)
+			}
+			for _, m := range holders[crashed:] {
 				w.doom(m, shortNotice)
 			}
 		}); lost > 0 {
@@ -58,17 +60,15 @@ func TestOffersDoNotJamTheRescue(t *testing.T) {
 	}
 }
 
+func TestOffersDoNotJamTheRescue(t *testing.T) {
+	mustKeepAllOnThinLinks(t, 0, 200_000, 150_000, 100_000)
+}
+
 func TestOrdersDoNotJamTheSalvage(t *testing.T) {
-	costly(t)
-	t.Parallel()
-	if lost := lostOnThinLinks(t, 100_000, func(w *world, holders []*machine) {
-		for _, m := range holders[:4] {
-			w.crash(m)
-		}
-		for _, m := range holders[4:] {
-			w.doom(m, shortNotice)
-		}
-	}); lost > 0 {
-		t.Errorf("%d shards have no copy", lost)
-	}
+	mustKeepAllOnThinLinks(t, 4, 100_000, 60_000, 40_000, 25_000)
+}
+
+// The leaders never stop moving shards, and reach about half of them.
+func TestShardsThatLeadersWillNotReachAreSalvaged(t *testing.T) {
+	mustKeepAllOnThinLinks(t, 0, 50_000, 60_000)
 }

@@ -11,6 +11,9 @@ import (
 // OrderInterval is how often a leader repeats its order to fetch a snapshot.
 const OrderInterval = 300 * time.Millisecond
 
+// OfferTime is how long an offer of a salvage must stand, so that leaders can use the machine first. It covers a change of planner.
+const OfferTime = 2 * time.Second
+
 // Stage is how far a move has got. A member goes through them in the order below,
 // and ends as Settled. From any stage it may have to fetch again.
 type Stage uint8
