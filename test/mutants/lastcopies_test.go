@@ -59,7 +59,7 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/absentees.go", "return r.host.Format >= cluster.Format7", "return false"}},
 	{"a dropped survivor is forgotten during an upgrade", []catcher{simulated("TestADroppedSurvivorIsMissedDuringAnUpgrade", "a saved write died")},
 		edit{"core/replica/absentees.go", "if h.Format < cluster.Format7 {", "if false {"}},
-	{"every replica is offered to a machine that takes no offer", []catcher{simulated("TestOffersDoNotJamTheRescue", "have no copy")},
+	{"every replica is offered to a machine that takes no offer", []catcher{simulated("TestAMachineThatTakesNoOfferGetsFew", "asks for itself")},
 		edit{"core/node/fetch.go", "m.Index = 1", ""}},
 	{"every order of a salvage is repeated as often as the first", []catcher{simulated("TestOrdersDoNotJamTheSalvage", "have no copy")},
 		edit{"core/replica/reminders.go", "if reminderGap(h) == 0 {", "if true {"}},

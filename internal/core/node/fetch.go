@@ -99,8 +99,8 @@ func (q *fetches) onFetch(leader cluster.NodeID, order *wire.Fetch) {
 			if order.Replica != f.Replica || order.Urgency != f.Urgency || !slices.Equal(order.Sources, f.Sources) {
 				q.next = 0 // most orders only repeat the last, and a long queue gets hundreds a second
 			}
-			if order.Replica != f.Replica && (order.Replica != cluster.Salvaged || replica.OrdersSpare(order)) {
-				f.stop() // what is on its way was taken before this replica was a member, or the log was kept for it
+			if order.Replica != f.Replica && order.Replica != cluster.Salvaged {
+				f.stop() // what is on its way was taken before this replica was a member
 			}
 			f.Fetch, f.ordered = *order, q.now.Mono
 			q.host.Arrivals.Ordered(leader, order)
@@ -133,10 +133,14 @@ func (q *fetches) answer(leader cluster.NodeID, order *wire.Fetch, refuses bool)
 }
 
 // yieldsTo reports whether another order takes the place of the one that is queued. A leader's goes before a salvage, and
-// of two salvages that of the later log. But a salvage takes over from any order that is no longer repeated.
+// of two salvages that of the later log. But a salvage takes over from any order that is no longer repeated, and a spare from
+// the same leader's at once, since that has dropped the member.
 func (f *fetch) yieldsTo(order *wire.Fetch, now time.Duration) bool {
 	if order.Replica != cluster.Salvaged {
 		return order.Replica >= f.Replica || f.Replica == cluster.Salvaged
+	}
+	if f.Replica != cluster.Salvaged && replica.OrdersSpare(order) && order.Leader == f.Leader {
+		return true
 	}
 	return (f.Replica == cluster.Salvaged && f.End.Before(order.End)) || now-f.ordered > fetchExpiry/2+f.Every
 }

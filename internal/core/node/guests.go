@@ -35,6 +35,9 @@ func (g *guests) tick(p *planner.Planner) {
 		for _, m := range r.Config().Members {
 			g.need(m.Node)
 		}
+		if spare, _ := replica.SpareOf(r); spare != 0 {
+			g.need(spare)
+		}
 	}
 	if p != nil {
 		g.need(p.Neighbours.Strangers()...)
@@ -57,9 +60,9 @@ func (g *guests) tick(p *planner.Planner) {
 	}
 }
 
-// seekHeirs makes guests of a few more machines of each other cell, while a last copy has nowhere to go.
+// seekHeirs makes guests of a few more machines of each other cell, while a last or a spare copy has nowhere to go.
 func (g *guests) seekHeirs() {
-	if !g.roster.Self().Doomed() || g.host.FindReplica(g.homeless) == nil {
+	if g.host.FindReplica(g.homeless) == nil {
 		return
 	}
 	for _, row := range g.cells.atlas {
@@ -74,7 +77,8 @@ func (g *guests) seekHeirs() {
 // homeless leaves a shard with a leader to its planner, which has the berths of every cell that is tied.
 func (g *guests) homeless(r *replica.Replica) bool {
 	homeless, led := replica.Homeless(r)
-	return homeless && (!led || slices.ContainsFunc(g.cells.scales, func(s cluster.Scale) bool { return s.Loose }))
+	_, seeking := replica.SpareOf(r)
+	return seeking || (g.roster.Self().Doomed() && homeless && (!led || slices.ContainsFunc(g.cells.scales, func(s cluster.Scale) bool { return s.Loose })))
 }
 
 // need keeps some machines, and returns those to ask about: unknown ones, and guests that may have moved.

@@ -68,3 +68,12 @@ func TestOpenBugFirstCopiesMakeARescueLateBesideAnIdleMachine(t *testing.T) {
 		t.Skip("expected to fail: both go before the rescue (journal/bugs/rescues-queue-at-one-machine.md)")
 	}
 }
+
+// Five pools leave one zone with a single pool. Only an anchor there keeps a shard's six copies at two in each zone.
+func TestOpenBugAllAnchorsStayInTheZoneWithOneSpotPool(t *testing.T) {
+	t.Parallel()
+	m := settled(t, anchoredDozen.with(func(l *layout) { l.pools = []int{2, 2, 2, 2, 2} }))
+	if peak(m.onDemand(), used) > 2 {
+		t.Skip("expected to fail: one on-demand machine has over twice the mean (journal/bugs/anchors-stay-on-one-machine.md)")
+	}
+}

@@ -25,7 +25,11 @@ type sparing struct {
 	end wire.LogEnd
 	// search has the machines that would not take the copy.
 	search salvage
-	feed   spareFeed
+	// seeking means that none was left to ask.
+	seeking bool
+	// begun is a machine that was fetching the shard as a member, until it was dropped. It goes on with that as the spare.
+	begun cluster.NodeID
+	feed  spareFeed
 	// On the copy, keeper is the shard's leader, as it was last told.
 	keeper cluster.NodeID
 	told   time.Duration
@@ -44,16 +48,24 @@ func isLone(r *Replica) bool {
 	return (c.Voters(cluster.Incoming) < cluster.SavePools && !c.Joint()) || onlyOwnPoolStays(h)
 }
 
-// onlyOwnPoolStays reports whether other machines stay, and all of them are of this one's pool, so that none can be a second member.
-func onlyOwnPoolStays(h *Host) (some bool) {
-	for _, p := range h.Roster.Known() {
-		if p != h.self() && keeps(p) {
-			if some = p.Pool == h.self().Pool; !some {
-				break
-			}
+// onlyOwnPoolStays reports whether all machines that stay are of this one's pool, so that none can be a second member.
+func onlyOwnPoolStays(h *Host) bool {
+	return !slices.ContainsFunc(h.Roster.Known(), func(p *roster.Peer) bool { return keeps(p) && p.Pool != h.self().Pool })
+}
+
+// noteDropped takes in that a member has left the configuration.
+func (s *sparing) noteDropped(r *Replica, m *cluster.Member) {
+	h := r.host
+	if m.Node != h.self().ID && h.Format >= cluster.Format7 && keeps(h.self()) && keeps(h.Roster.Get(m.Node)) && onlyOwnPoolStays(h) {
+		if s.begun = m.Node; r.leader != nil {
+			s.tick(r) // before the log that was kept for it goes
 		}
 	}
-	return some
+}
+
+// SpareOf returns the node that is to have a replica's spare copy, or zero, and whether one is sought.
+func SpareOf(r *Replica) (node cluster.NodeID, seeking bool) {
+	return r.sparing.feed.to, r.leader != nil && r.sparing.seeking
 }
 
 // tick repeats the order to the best machine that has not refused.
@@ -72,11 +84,16 @@ func (s *sparing) tick(r *Replica) {
 	s.next = h.now + spareOrderInterval
 	heirs := s.search.heirs(h.Roster, r.shard, &r.state.Config, cluster.Someday-1, 1)
 	if len(heirs) == 0 {
-		s.search.refused, s.feed = nil, spareFeed{}
+		s.search.refused, s.feed, s.seeking = nil, spareFeed{}, true
 		return
 	}
+	least := r.Applied()
+	if p := h.Roster.Get(s.begun); keeps(p) && !slices.Contains(s.search.refused, p.ID) {
+		heirs[0], least = p, r.log.prevIndex
+	}
 	h.Roster.Check(heirs[0].ID)
-	s.feed.turnTo(r, heirs[0].ID)
+	s.feed.turnTo(r, heirs[0].ID, least)
+	s.seeking = false
 	h.Out.Control(heirs[0].Contact(), &wire.Fetch{
 		Shard: r.shard, Depth: r.state.Config.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: s.end, Bytes: r.state.Ledger.Bytes, Skipped: r.state.Config.Skipped,
 		Urgency: wire.Urgency{Safe: spareUrgency}, Sources: []cluster.NodeID{h.self().ID},

@@ -25,12 +25,12 @@ type spareFeed struct {
 }
 
 // turnTo asks a node how far its copy goes, unless that is known. It may have none yet.
-func (f *spareFeed) turnTo(r *Replica, node cluster.NodeID) {
+func (f *spareFeed) turnTo(r *Replica, node cluster.NodeID, least uint64) {
 	if r.host.Format < cluster.Format7 || (f.to == node && f.reach != 0 && f.reach >= r.log.prevIndex) {
 		return
 	}
 	if f.reach = 0; f.to != node {
-		*f = spareFeed{to: node, least: r.Applied()}
+		*f = spareFeed{to: node, least: least}
 	}
 	f.append(r, &wire.ShardMessage{Index: r.log.prevIndex})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // lostOnThinLinks has a wave take all six holders of many empty shards, beside three new machines. It returns how many have no copy then.
@@ -43,18 +44,23 @@ func lostOnThinLinks(t *testing.T, linkRate int, wave func(w *world, holders []*
 	return lost
 }
 
+// takeHolders is a wave in which some crash, and the rest have notice.
+func takeHolders(crashed int) func(*world, []*machine) {
+	return func(w *world, holders []*machine) {
+		for _, m := range holders[:crashed] {
+			w.crash(m)
+		}
+		for _, m := range holders[crashed:] {
+			w.doom(m, shortNotice)
+		}
+	}
+}
+
 func mustKeepAllOnThinLinks(t *testing.T, crashed int, linkRates ...int) {
 	costly(t)
 	t.Parallel()
 	for _, linkRate := range linkRates {
-		if lost := lostOnThinLinks(t, linkRate, func(w *world, holders []*machine) {
-			for _, m := range holders[:crashed] {
-				w.crash(m)
-			}
-			for _, m := range holders[crashed:] {
-				w.doom(m, shortNotice)
-			}
-		}); lost > 0 {
+		if lost := lostOnThinLinks(t, linkRate, takeHolders(crashed)); lost > 0 {
 			t.Fatalf("at %d bytes a second, %d shards have no copy", linkRate, lost)
 		}
 	}
@@ -64,6 +70,29 @@ func TestOffersDoNotJamTheRescue(t *testing.T) {
 	mustKeepAllOnThinLinks(t, 0, 200_000, 150_000, 100_000)
 }
 
+// Leaders keep the three machines at work for all of this time.
+func TestAMachineThatTakesNoOfferGetsFew(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	offers := 0
+	lostOnThinLinks(t, 150_000, func(w *world, holders []*machine) {
+		began := w.now
+		for _, m := range holders {
+			w.doom(m, shortNotice)
+			m.process.sent = func(f *wire.Frame) {
+				for _, c := range f.Control {
+					if order, ok := c.(*wire.Fetch); ok && order.Led && w.now-began > 2*time.Second && w.now-began < 6*time.Second {
+						offers++
+					}
+				}
+			}
+		}
+	})
+	if t.Log(offers, "offers"); offers > 1000 {
+		t.Error("every replica asks for itself")
+	}
+}
+
 func TestOrdersDoNotJamTheSalvage(t *testing.T) {
 	mustKeepAllOnThinLinks(t, 4, 100_000, 60_000, 40_000, 25_000)
 }
@@ -71,4 +100,13 @@ func TestOrdersDoNotJamTheSalvage(t *testing.T) {
 // The leaders never stop moving shards, and reach about half of them.
 func TestShardsThatLeadersWillNotReachAreSalvaged(t *testing.T) {
 	mustKeepAllOnThinLinks(t, 0, 50_000, 60_000)
+}
+
+// The leaders' own messages fill such links, and leave too little for the offers.
+func TestOpenBugMovesCrowdOutTheSalvageOnTheThinnestLinks(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	if lost := lostOnThinLinks(t, 20_000, takeHolders(0)); lost > 0 {
+		t.Skipf("expected to fail: %d shards have no copy (journal/bugs/offers-jam-the-rescue.md)", lost)
+	}
 }

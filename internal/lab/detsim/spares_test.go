@@ -119,11 +119,30 @@ func TestASpareCopyHasTheLastWritesAtTheDeadline(t *testing.T) {
 }
 
 // It has time for both only if they run together.
-func TestOpenBugASpareCopyWaitsForTheVotersOwn(t *testing.T) {
+func TestTheSecondCopyBecomesTheSpare(t *testing.T) {
 	t.Parallel()
 	if losesTheLastWrites(t, 40, 10*time.Second) {
-		t.Skip("expected to fail: a saved write died (journal/bugs/one-pool-fetches-one-copy.md)")
+		t.Error("a saved write died")
 	}
+}
+
+// A wave leaves one machine in each cell, both of one pool. They look again once guests that nobody needs are forgotten.
+func TestASpareCopyGoesToAnotherCell(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		pool := s.inCell(0)[0].facts.Pool
+		s.setup.replaceTime = time.Hour
+		s.takeWithNotice(shortNotice, slices.DeleteFunc(s.running(), func(m *machine) bool { return m.facts.Pool == pool })...)
+		for _, wait := range []time.Duration{shortNotice + time.Millisecond, time.Minute} {
+			if s.pass(wait); len(s.inCell(0)) != 1 || len(s.inCell(1)) != 1 {
+				t.Fatalf("the wave has left %v", s.running())
+			}
+			for _, m := range s.running() {
+				if held := len(m.image.States); held != len(s.shards()) {
+					t.Fatalf("a shard has no spare copy: %s holds %d of %d", m.name, held, len(s.shards()))
+				}
+			}
+		}
+	})
 }
 
 // The last two machines have the same salvaged copy. A recovery makes one the voter, and the other is then its spare.
