@@ -6,6 +6,6 @@
 
 **Fix.** None, and no code was tried. Without the wait [a cell stays short of a pool](replacement-in-wrong-cell.md), since no machine changes its cell. It needs a probe of the machines in question.
 
-**Cost.** Such a machine is that much later for a rescue.
+**Cost.** Such a machine is that much later for a repair. It [does not wait](newcomers-wait-for-a-dead-cell.md) while a cell is down to two pools.
 
 **Test.** `TestOpenBugANewMachineWaitsLongForItsCell`.

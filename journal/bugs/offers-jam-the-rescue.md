@@ -13,6 +13,18 @@ At format 7 a node with over 60 replicas now repeats an unchanged order ever mor
 
 **Cost.** An offer may reach a machine that has become free 300 ms later. If the source of a salvage dies, one with a shorter log takes over up to 3 s later.
 
-**What is left.** Offers to full machines are still repeated by each replica. On links of 40 to 60 kB/s the simulation still lost 10 to 74 of 400 leaderless shards, against 71 to 187 before. That was not traced. The tester's runs with 5,000 shards on busy processors were not repeated.
+**What that left, and why.** On links of 25, 40 and 60 kB/s the simulation still lost 127, 48 and 71 of 400 leaderless shards, and 119, 76 and 11 with leaders.
+Nothing bounded the orders by what their receiver took. They queued before the pings, and fetching stood still for up to 15 s while the machines tried to rejoin each other.
 
-**Test.** `TestOffersDoNotJamTheRescue`, which lost 78 of 400 shards before, and `TestOrdersDoNotJamTheSalvage`, which lost 71, each with a planted bug, and the check.
+**Second fix.** A node with over 60 replicas lines its orders up for each heir, first copies first. It sends 32 and a ping, and waits for the answer and as long again (`replica/heirlines.go`). Word that a shard is carried backs off as orders do.
+That saved every leaderless shard, but with leaders it lost more: 177 and 69 at 40 and 60 kB/s. The jam had stopped the leaders, and so let the offers through. Now they worked throughout, too slowly, and every offer was refused for their sake.
+
+**Third fix.** After a quarter of its notice a node compares the shards that leaders have reached with those that are left (`replica/backlog.go`). If they will not finish, its offers say so.
+A machine takes those behind the leaders' copies, if it has lately had a moment without any. No shard was lost then from 40 kB/s up, and from 80 up all still moved by their leaders.
+
+**Their cost.** Where leaders would only just have finished, some shards may now refuse writes early, or need `recover`. On a slow link an order is kept for up to 9 s longer.
+
+**What is left.** With leaders, 6 of 400 shards are lost at 25 kB/s and 27 at 20. Their own messages are not paced. The simulation's links do not carry the snapshots.
+A model tester took a whole cell of 36 machines, with 5,000 shards in the cluster, on 16 shared cores, before these two fixes. Nothing was lost.
+
+**Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, four planted bugs, the check, and `TestOpenBugMovesCrowdOutTheSalvageOnTheThinnestLinks`.

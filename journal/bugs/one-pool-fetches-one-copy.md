@@ -8,11 +8,14 @@
 
 **Fix.** If a shard's only lasting copy has been on its way for a second, and no other pool has a place, an idle machine of the same pool fetches it too (`planner/secondcopy.go`). That waits behind every rescue.
 
-**Cost.** One more copy in such a wave, which is thrown away when the first ends. A spare on that machine then begins up to 2 s later.
+That copy was thrown away when the first ended, and a spare begun afresh. With copies of up to 10 s in a notice of 20, it came too late on some seeds.
+Now the voter orders the spare from the machine that it has just dropped, which goes on with its fetch, and the voter keeps the log for it. None of 150 seeds loses a write (`TestTheSecondCopyBecomesTheSpare`).
+
+**Cost.** One more copy in such a wave.
 
 **What is left.** With no second machine free, the shard is still lost, and the writes of the notice with it.
 Those writes could be refused while only one copy is under way. That would save no shard and no earlier write, and would bring back [the stop of writes for a whole copy](new-leader-stops-writes.md), which `TestTheOnlyNewCopyIsStoredWithTheWritesOfItsFetch` forbids.
 A machine that only restarts could go on with its fetch, but a fetch is not resumed. Neither was built.
-The second copy could also become the spare, which now begins afresh once the first has ended. With copies of up to 10 s in a notice of 20, that is too late on some seeds: `TestOpenBugASpareCopyWaitsForTheVotersOwn`.
+Resuming needs staged rows that outlast a restart, and a source that keeps its snapshot open for a receiver that has gone.
 
 **Test.** `TestASecondCopyOutlivesAFirstThatDiesLate`, with a planted bug, and `TestOpenBugARestartBeginsTheOnlyNewCopyAgain`. It was not played on real processes.

@@ -17,6 +17,8 @@ const (
 	mostArrivals = 4096
 	// referFor is how long a seed leaves a new machine to another node, which may hold it back or be out of reach.
 	referFor = deathKnownWithin + 3*atlasInterval
+	// rescueWait is as long as either may take while some cell's shards need any machine.
+	rescueWait = time.Second / 2
 )
 
 // usher gives new machines their cells.
@@ -67,7 +69,7 @@ func (u *usher) refer(m *cluster.Machine) bool {
 	first := slices.IndexFunc(c.atlas, func(row cluster.CellSummary) bool {
 		return len(row.Contacts) > 0 && !slices.Contains(c.silent, row.Cell)
 	})
-	if first < 0 || c.atlas[first].Contacts[0].ID == u.Self().ID || u.waited(m.ID) >= referFor {
+	if first < 0 || c.atlas[first].Contacts[0].ID == u.Self().ID || !u.mayWait(m.ID, referFor) {
 		return false
 	}
 	to := c.atlas[first].Contacts[0]
@@ -88,7 +90,7 @@ func (u *usher) assignCell(m *cluster.Machine) bool {
 		return true
 	}
 	atlas := u.expected(m)
-	if planner.MayReplace(inUse(atlas), c.silent, m.Pool) && u.waited(m.ID) < deathKnownWithin {
+	if planner.MayReplace(inUse(atlas), c.silent, m.Pool) && u.mayWait(m.ID, deathKnownWithin) {
 		return false // until the atlas shows whether some cell needs it
 	}
 	switch {
@@ -149,11 +151,16 @@ func (u *usher) addCell(m *cluster.Machine) {
 	u.cells.tellCell(row)
 }
 
-// waited returns how long a new machine has been kept waiting, and begins to count if this is the first time.
-func (u *usher) waited(id cluster.NodeID) time.Duration {
+// mayWait reports whether a new machine may be kept waiting, and begins to count if this is the first time.
+func (u *usher) mayWait(id cluster.NodeID, limit time.Duration) bool {
 	if _, asked := u.held[id]; !asked {
 		maps.DeleteFunc(u.held, func(_ cluster.NodeID, since time.Duration) bool { return u.now.Mono-since > 2*deathKnownWithin })
 		u.held[id] = u.now.Mono
 	}
-	return u.now.Mono - u.held[id]
+	if slices.ContainsFunc(u.cells.atlas, func(row cluster.CellSummary) bool {
+		return row.Needy && !row.Vacant && len(row.Pools) < cluster.SavePools && !slices.Contains(u.cells.silent, row.Cell)
+	}) {
+		limit = rescueWait
+	}
+	return u.now.Mono-u.held[id] < limit
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // A move takes several rounds of agreement, and a salvage none. So leaders may be at work throughout a notice, and yet
-// reach only some of their shards. A doomed node sees that coming by their pace so far, and then says so in its offers.
+// reach only some of their shards. A doomed node sees that coming by their pace so far, and then says so in its offers,
+// and seeks heirs in other cells too.
 
 // backlog follows the number of a node's replicas whose shards have no member that outlasts it.
 type backlog struct {
@@ -22,7 +23,7 @@ type backlog struct {
 // measure leaves the leaders a quarter of the notice to show their pace.
 func (b *backlog) measure(h *Host) {
 	left := 0
-	if h.self().Doomed() && reminderGap(h) != 0 {
+	if h.self().Doomed() {
 		for _, r := range h.ordered {
 			if r.phase == running && endsWithNode(r) {
 				left++

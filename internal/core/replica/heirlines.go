@@ -75,6 +75,7 @@ func (l *heirLine) sendBatch(h *Host) {
 			if order.Every = round + move.OrderInterval; !order.Led {
 				order.Every += reminderGap(h)
 			}
+			order.Late = order.Led && h.backlog.late
 			h.Out.Control(p.Contact(), &order)
 			next.note(h.now)
 			room--

@@ -91,14 +91,16 @@ func (s *salvage) tick(r *Replica) {
 		}
 		order := &wire.Fetch{
 			Shard: r.shard, Depth: c.Depth, Replica: cluster.Salvaged, Leader: r.ID(), End: r.carriage.end(r, led), Bytes: r.state.Ledger.Bytes, Skipped: c.Skipped, Led: led,
-			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID}, Late: led && h.backlog.late,
+			Urgency: wire.Urgency{Safe: min(safe, cluster.SavePools), Deadline: h.self().Deadline}, Sources: []cluster.NodeID{h.self().ID},
 		}
 		s.reminders.send(h, to, order)
 	}
 }
 
-// Homeless reports whether a replica has found no heir, and whether it has a leader.
-func Homeless(r *Replica) (homeless, led bool) { return r.salvage.homeless > 0, r.election.lead != 0 }
+// Homeless reports whether a replica has found no heir, and whether a leader can be expected to move it.
+func Homeless(r *Replica) (homeless, led bool) {
+	return r.salvage.homeless > 0, r.election.lead != 0 && !r.host.backlog.late
+}
 
 // rests reports whether an imperilled replica may sleep until upkeep or rouse: it has nothing to offer or tell, and a voter
 // stays. A wave imperils all of a node's replicas, and ticking them would take the processor from the handovers that save them.

@@ -292,3 +292,49 @@ func besiegeTwoCells(s *siegeScript) {
 	}
 	s.pass(3*shortNotice + time.Second)
 }
+
+// That planner's own cell hears it, so it stays, and no berth is ever told.
+func TestACellIsSalvagedThoughItCannotReachTheOtherPlanner(t *testing.T) {
+	inGrowingFleet(t, 0, scripted, func(s *stage) {
+		s.growAndSettle()
+		s.pass(time.Minute) // until no machine is another cell's guest
+		s.setup.replaceTime = time.Hour
+		doomed := s.inCell(0)
+		s.network.cuts = append(s.network.cuts, &cut{inside: []*host{&s.plannerOf(1).host}, outside: hostsOf(doomed), in: true, out: true})
+		s.takeWithNotice(shortNotice, doomed...)
+		s.pass(shortNotice - spareTime)
+		s.mustHaveLeft()
+		s.pass(spareTime + operatorDelay)
+		s.recoverCells()
+	})
+}
+
+// Two cells go a few seconds after the first, before they take it for dead.
+func TestNewcomersDoNotWaitForACellThatHasGone(t *testing.T) {
+	t.Parallel()
+	const gap = 10 * time.Second
+	for seed := range seeds(4) {
+		inFleet(t, seed+1, 18, 3, 9, func(w *world) {
+			w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, 6, 100*time.Millisecond
+			w.foundAndSettle()
+			w.setup.profile, w.setup.replaceTime = scripted, time.Hour
+			s := &stage{world: w}
+			rest := slices.Concat(s.inCell(1), s.inCell(2))
+			s.takeWithNotice(shortNotice, s.inCell(0)...)
+			s.pass(gap)
+			s.takeWithNotice(shortNotice, rest...)
+			s.pass(shortNotice - gap + time.Millisecond)
+			s.seeds.fixed = []string{rest[0].facts.Addr, rest[1].facts.Addr}
+			for pool := range 3 {
+				s.addMachine(spotMachine(pool))
+			}
+			fresh := s.machines[len(s.machines)-3:]
+			s.pass(gap)
+			for _, shard := range s.shards() {
+				if !slices.ContainsFunc(fresh, func(m *machine) bool { return m.image.States[shard] != nil }) {
+					fail(lostNeedlessly, "no newcomer has shard %d", shard)
+				}
+			}
+		})
+	}
+}

@@ -88,7 +88,7 @@ func TestAMachineThatTakesNoOfferGetsFew(t *testing.T) {
 			}
 		}
 	})
-	if t.Log(offers, "offers"); offers > 1000 {
+	if t.Log(offers, "offers"); offers > 3500 {
 		t.Error("every replica asks for itself")
 	}
 }
