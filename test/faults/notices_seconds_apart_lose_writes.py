@@ -14,8 +14,12 @@ from cells import *
 SHARDS, APART, FORM = 8, 0 if CONTROL else int(E("APART", 4)), E("FORM", "copy")
 
 
-def story():
-    market = Cells(SHARDS, founding=(), pools=POOLS[:5])
+def five_pools():
+    return Cells(SHARDS, founding=(), pools=POOLS[:5])
+
+
+def story(found=five_pools):
+    market = found()
     keys, done = [f"cart{i}" for i in range(64)], threading.Event()
     value = lambda version: b"%09d" % version + os.urandom(16384)
     save(market.client(), {key: value(0) for key in keys})
@@ -74,4 +78,5 @@ def story():
     return f"every key has its last confirmed write, of {total}"
 
 
-check(story, private=True)
+if __name__ == "__main__":
+    check(story, private=True)
