@@ -31,3 +31,8 @@ func TestOvertakingMutants(t *testing.T) {
 		catcher{"core/replica", running, "its next attempt got"}.catch(t, edit{"core/replica/serve/claims.go", "if c.writes.Contains(row) {", "if false && c.writes.Contains(row) {"})
 	})
 }
+
+func TestHiddenTokenMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"redis/conn", "^TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext$", "the key holds"}.catch(t, edit{"redis/command/once.go", " && !o.hidden()", ""})
+}

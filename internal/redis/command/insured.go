@@ -9,6 +9,12 @@ import (
 
 // This file lets a gateway give a request a token that its client knows nothing of.
 
+// HiddenPrefix starts such a token. A command's refusal spends it, unlike a client's. The writes behind that command
+// have gone ahead, so it must be refused again when they are all repeated.
+const HiddenPrefix = "\x00spotkv"
+
+func (o *Once) hidden() bool { return bytes.HasPrefix(o.Token, []byte(HiddenPrefix)) }
+
 // WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
 // In a transaction that adds a reply, for WithoutTokensReply.
 func WithToken(args, once Args) (_ Args, addsReply bool) {

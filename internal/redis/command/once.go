@@ -140,7 +140,7 @@ func once(x *request, args Args) error {
 		return errTokenAlone
 	}
 	return o.apply(x, false, []Args{o.Command}, func() (bool, error) {
-		if err := try(x, Lookup(o.Command[0]), o.Command); resp.IsRefusal(err) {
+		if err := try(x, Lookup(o.Command[0]), o.Command); resp.IsRefusal(err) && !o.hidden() {
 			return false, err
 		}
 		return true, nil

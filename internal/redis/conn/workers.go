@@ -37,7 +37,7 @@ func (c *session) insure(o *op, args command.Args) command.Args {
 		return args
 	}
 	s := c.shared
-	once := command.Args{[]byte("once"), fmt.Appendf(nil, "%x:%x", s.Session, s.tokens.Add(1)), []byte("px"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)}
+	once := command.Args{[]byte("once"), fmt.Appendf(nil, "%s%x:%x", command.HiddenPrefix, s.Session, s.tokens.Add(1)), []byte("px"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)}
 	insured, addsReply := command.WithToken(args, once)
 	if o.patient = true; insured == nil {
 		return args

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 func (w *world) stall(d time.Duration) {
@@ -231,6 +232,29 @@ func TestAWorkersTokenAbortsNoTransaction(t *testing.T) {
 		w := newWorld(t, 1, Options{})
 		if got := w.dialAs("redis-py").ask("multi", "incr rq:n", "evalsha "+strings.Repeat("0", 40)+" 1 rq:n", "exec"); !strings.HasPrefix(got, "*[1 -NOSCRIPT") {
 			t.Errorf("it got %s", got)
+		}
+		w.finish()
+	})
+}
+
+// The first try runs both, but its reply is lost. At the second, the DEL has made room.
+func TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, lost := newWorld(t, 1, Options{}), false
+		s := w.dialAs("redis-py")
+		for range 40 {
+			s.ask("rpush rq:log" + strings.Repeat(" x", command.MaxMembers/40))
+		}
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if result := apply(); lost || !call.Write {
+				return result
+			}
+			lost = true
+			return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+		}
+		s.ask("rpush rq:log earlier", "del rq:log")
+		if replies, left := fmt.Sprint(s.replies), s.ask("lrange rq:log 0 1"); !strings.Contains(replies, "exceed") || left != "*[]" {
+			t.Errorf("it got %s, and the key holds %s", replies, left)
 		}
 		w.finish()
 	})
