@@ -56,7 +56,7 @@ func (e *exchange) countSurely(a audience) int64 {
 
 // excusedRow returns nil, unless a head is an excused bell. An image knows of no outage, so it gets a row that still counts for a while.
 func excusedRow(x *request, h *head) []byte {
-	if !h.exists() || !h.inExchange() || h.name[1] != ofBell || !excused(x, h.expiry) || bellIn(*h).dead {
+	if !h.exists() || !h.isBell() || !excused(x, h.expiry) || bellIn(*h).dead {
 		return nil
 	}
 	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.kind), h.stamp, uint64(x.Now.Add(bellLife-countedLife+ListenEvery))), h.payload)

@@ -52,9 +52,7 @@ func (s *staged) doubtTokens(x *request) error {
 			return err
 		}
 		rec, _ := decodeRecord(c.Value)
-		value := codec.AppendBytes(codec.AppendUints(nil, uint64(rec.kind), rec.stamp, uint64(rec.expiry)), inDoubt(rec.payload))
-		s.effects.AddedBytes += int64(len(value) - len(c.Value))
-		c.Value = value
+		s.amend(c, rec.valueWith(inDoubt(rec.payload)))
 	}
 	return nil
 }

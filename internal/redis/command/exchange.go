@@ -141,6 +141,27 @@ func bellIn(h head) *bell {
 	return b
 }
 
+func (h *head) isBell() bool { return h.inExchange() && h.name[1] == ofBell }
+
+// completeBells gives those among a transaction's changes the rest of their payloads. A gateway of release 92107043 writes only the first number.
+func (s *staged) completeBells(x *request) {
+	rest := func(payload []byte) []byte {
+		_, n := binary.Uvarint(payload)
+		return payload[max(n, 0):]
+	}
+	for i := range s.changes {
+		c := &s.changes[i]
+		if h := parseHead(c.Key); !h.isBell() || c.Value == nil {
+			continue
+		}
+		before, _ := x.Tx.Get(c.Key)
+		old, _ := decodeRecord(before)
+		if rec, ok := decodeRecord(c.Value); ok && len(rest(rec.payload)) == 0 {
+			s.amend(c, rec.valueWith(slices.Concat(rec.payload, rest(old.payload))))
+		}
+	}
+}
+
 func openExchange(x *request, hash uint64) *exchange {
 	e := &exchange{x: x, hash: hash}
 	if x.Format < cluster.Format6 {

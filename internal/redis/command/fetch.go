@@ -59,6 +59,8 @@ func fetchKeys(x *request, args Args) error {
 		}
 		if value := excusedRow(x, &h); value != nil {
 			p.encoded = appendImageRow(p.encoded, row, value)
+		} else if h.isToken() && isInDoubt(&h) { // a gateway of release 92107043 would replay what is withheld too
+			p.encoded = appendImageRow(p.encoded, row, h.valueWith(shownPayload(&h)))
 		} else {
 			p.addRow(row)
 		}

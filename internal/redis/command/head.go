@@ -69,6 +69,11 @@ func decodeRecord(value []byte) (rec record, ok bool) {
 	return rec, r.Err() == nil && !r.More() && k <= uint64(streamKind) && (rec.kind != spilledHash || len(rec.payload) == spillLen)
 }
 
+// valueWith returns the record's row with another payload.
+func (rec *record) valueWith(payload []byte) []byte {
+	return codec.AppendBytes(codec.AppendUints(nil, uint64(rec.kind), rec.stamp, uint64(rec.expiry)), payload)
+}
+
 // owner returns what names the record's other rows, or zero.
 func (rec *record) owner() ownerID {
 	if rec.kind <= hashKind {

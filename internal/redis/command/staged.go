@@ -43,6 +43,12 @@ func (s *staged) add(c rows.Change, old []byte) {
 	}
 }
 
+// amend gives one of the changes another value.
+func (s *staged) amend(c *rows.Change, value []byte) {
+	s.effects.AddedBytes += int64(len(value) - len(c.Value))
+	c.Value = value
+}
+
 // isHead reports whether a row is a key's own, or a token's.
 func isHead(row []byte) bool {
 	h := parseHead(row)
@@ -150,6 +156,7 @@ func (x *request) stage(args Args) error {
 	if err := s.doubtTokens(x); err != nil {
 		return err
 	}
+	s.completeBells(x)
 	s.restamp(x)
 	if x.sharing.staged, err = s.encode(); err != nil {
 		return err
