@@ -25,6 +25,8 @@ const (
 // health is what a node knows of its own prospects, on its monotonic clock.
 type health struct {
 	doomedAt, atRiskUntil time.Duration
+	// signalled is when SIGTERM came, or zero.
+	signalled time.Duration
 	// dated is Notice.At, and the rest are the fields of Notice with those names.
 	dated                              cluster.Millis
 	final, behind, reclaimed, stopping bool
@@ -42,6 +44,9 @@ func (n *Node) Notify(notice Notice) {
 	if notice.Doomed {
 		n.health.doomedAt, n.health.dated = n.now.Mono+max(notice.Left, 0), notice.At
 		n.health.final, n.health.behind, n.health.reclaimed = notice.Final, notice.Behind, notice.Reclaimed
+	}
+	if notice.Doomed && notice.Final && n.health.signalled == 0 {
+		n.health.signalled = n.now.Mono
 	}
 	if n.health.stopping = notice.Stopping; notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor

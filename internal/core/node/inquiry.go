@@ -67,7 +67,7 @@ type inquiry struct {
 	began, nextAsk, nextProgress time.Duration
 	// reported is the last batch that witnesses were told, and stamped the node's version at the last Host.Stamp.
 	reported, stamped uint64
-	// stopped means that the node has stopped, and hinted is when it was then last told to shed its leaders, or zero.
+	// stopped means that the node has stopped, and hinted is when it was told to, or zero.
 	stopped bool
 	hinted  time.Duration
 }

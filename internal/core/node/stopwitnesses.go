@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/roster"
@@ -83,13 +84,34 @@ func spreadWitnesses(self *roster.Peer, peers []*roster.Peer) (ids []cluster.Nod
 func (s *inquiry) stopWitnesses() []cluster.NodeID {
 	if ids, _ := spreadWitnesses(s.roster.Self(), slices.DeleteFunc(s.likeliestPeers(), (*roster.Peer).Leaving)); grantsNeeded(len(ids)) <= len(ids) {
 		return ids
+	} else if s.roster.Self().Signalled() {
+		return s.shutdownWitnesses()
 	} else if s.roster.Self().Doomed() {
 		return s.fellowWitnesses()
 	}
 	return nil
 }
 
-// fellowWitnesses are for a cell that is being shut down, whose machines may well return together, and without their memory.
+// shutdownWitnesses are for a cell whose machines all get SIGTERM. That is how a machine is shut down, so the mark will hardly last.
+// They are those that still ran at this node's signal. The last of a slow shutdown has only those that went before.
+func (s *inquiry) shutdownWitnesses() []cluster.NodeID {
+	self := s.roster.Self()
+	for _, since := range [...]time.Duration{s.hinted, 0} {
+		ids, _ := spreadWitnesses(self, slices.DeleteFunc(slices.Clone(s.roster.Peers()), func(p *roster.Peer) bool {
+			mayReturn := p.Signalled() || (p.Doomed() && p.Formats.Newest < cluster.Format7) // which does not say why it leaves
+			if p.Silent() {
+				return !mayReturn || p.Fenced || p.Draining || p.SilentSince < since || !p.AnsweredSince(0)
+			}
+			return p == self || (p.Leaving() && !mayReturn) || !p.AnsweredSince(0)
+		}))
+		if grantsNeeded(len(ids)) <= len(ids) {
+			return ids
+		}
+	}
+	return nil
+}
+
+// fellowWitnesses are for a cell that the cloud stops, whose machines may return together, and without their memory.
 func (s *inquiry) fellowWitnesses() []cluster.NodeID {
 	if ids, ample := spreadWitnesses(s.roster.Self(), s.likeliestPeers()); ample {
 		return ids

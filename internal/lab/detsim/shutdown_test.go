@@ -133,3 +133,43 @@ func TestHintsForEveryMachineDelayNoRepair(t *testing.T) {
 		}
 	})
 }
+
+// Every machine gets SIGTERM, and is rebooted.
+func TestACellReturnsFromAShutdownAndAReboot(t *testing.T) {
+	for name, c := range map[string]struct {
+		machines, lost int
+		gap            time.Duration
+	}{
+		"five at once, and one is lost":    {5, 1, 0},
+		"five in a loop, and one is lost":  {5, 1, 2 * time.Second},
+		"seven in a loop, and one is lost": {7, 1, time.Second},
+		"nine in a loop, and two are lost": {9, 2, time.Second},
+		"each after the last has stopped":  {5, 0, 35 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, c.machines, 1, 8, func(w *world) {
+				w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, c.machines, 50*time.Millisecond
+				w.foundAndSettle()
+				all := w.running()
+				for _, m := range all {
+					m.signalled = true
+					w.doom(m, 30*time.Second)
+					w.after(30*time.Second, func() { w.stop(m, true, func() {}) })
+					w.pass(c.gap)
+				}
+				w.pass(40 * time.Second)
+				for _, m := range all[:c.machines-c.lost] {
+					m.deadline = 0
+					w.boot(m)
+				}
+				w.pass(15 * time.Second)
+				for _, shard := range w.shards() {
+					if w.leader(shard) == nil {
+						t.Fatalf("a shard stays down with %s", configText(w.ledger(shard).newest()))
+					}
+				}
+			})
+		})
+	}
+}
