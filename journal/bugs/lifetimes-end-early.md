@@ -1,19 +1,21 @@
-# Two machines can move a cell's time on, and end lifetimes early (open)
+# Two machines can move a cell's time on, and end lifetimes early (open in part)
 
 **Found by** a model-made reading of [running time](../running-time.md).
 
 **How it showed.** In the simulation two counters ran five times too fast, and keys with a minute to live were gone after 40 s.
 A test of the clock alone shows the same for two machines that stopped last and start last, with no time daemon. In ten simulated cells that case ended no lifetime early.
 
-**Cause.** A node moves up to any time that two peers are sure of.
+**Cause.** A node moved up to any time that two peers are sure of.
 
-**Fix.** None.
+**Fix.** A node that is sure goes by most of the machines that are not silent, both up and back (`Clock.conform`). Of two halves the later goes back, which ends nothing early.
+One that is unsure still follows any two that are sure, so machines that restart drag no survivor back. Another cell counts by most of a panel from that one cell, and only forward.
 
-**What was tried.** These were worked through, and not built:
+**What else was tried.** A majority of the whole table, with the node's own wall clock in its place where there is none. It was built, and dropped on reading: two halves of a cell, or the rest of one that had lost many, would have stayed apart.
 
-| Remedy | Why not |
-|---|---|
-| Ask for more than two | A shard's last few machines must still agree on a time, and any number has the same bug with that many counters |
-| A late starter takes its peers' time, even behind its own log | If two machines that stopped a day earlier start first, every shard's log is a day ahead, and no lock expires for that long |
+**Cost.** A minority that ran on out of touch, while most of the cell rebooted unsynchronized, is now set back. Its shards' keys expire late by the downtime. Before, the others' new lifetimes ended early by as much.
+In a large cell a node that trails needs a second, wide census.
 
-**Test.** `TestOpenBugTwoFastCountersEndLifetimesEarly` and `TestOpenBugTheLastMachinesToStartMoveTheTimeOn`.
+**What is left.** Machines that start first, with no time daemon, may be a minority that stopped earlier. Or they are a cell that is cut off from another with which it shares shards. Their time leaps when they hear the rest, and lifetimes that began meanwhile end early.
+To keep their time would stop every other shard's for the difference. To hold writes would stop a cell that has really lost the rest. An offset that each shard logs would do, and was not built.
+
+**Test.** `TestTwoFastCountersEndNoLifetimeEarly` and its plant, and `TestTheLastMachinesToStartDoNotMoveTheTimeOn`. `TestOpenBugAMajorityThatStartsLastMovesTheTimeOn` shows what is left.

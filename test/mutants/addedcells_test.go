@@ -63,7 +63,7 @@ func TestGrowthMutants(t *testing.T) {
 		"no cell speaks of another's strays": {simulated("TestAStrayIsDeletedAfterItsShardHasLeftTheCell", "a stray replica remains"),
 			edit{"core/planner/neighbours.go", "mostStrays = 256", "mostStrays = 0"}},
 		"each cell keeps its own running time": {simulated("TestAllCellsKeepOneRunningTime", "running time trails"),
-			edit{"core/node/census.go", "if c.cells.grown() && !c.cells.scales", "if c.clock.Time() == 0 && !c.cells.scales"}},
+			edit{"core/node/census.go", "c.cells.grown() && c.mayGuide", "c.clock.Time() == 0 && c.mayGuide"}},
 		"another cell's clock is taken as it is": {simulated("TestNewcomersBringNoOtherCellsTime", "live should be"),
 			edit{"core/node/census.go", "answer.Move(scale.Trails - c.cells.trails())", "answer.Move(0)"}},
 		"founded cells help each other only with growth on": {simulated("TestFoundedCellsRescueEachOtherWithGrowthOff", "was lost"),

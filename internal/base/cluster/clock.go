@@ -25,8 +25,8 @@ const (
 // Clock keeps a cell's running time on one of its nodes. Lifetimes, deadlines and the log go by that time.
 // It begins at the date of the cell's founding, and from then on no wall clock can do more than steer it.
 //
-// It runs by the machine's uptime, and Reckon compares it with the peers'. It moves up only to a time that two
-// of them have reached, and back only if none can have reached it. So no single machine moves it for the cell.
+// It runs by the machine's uptime, and Reckon compares it with the peers'. Once it is sure, it moves up only to a time that most
+// of the machines in touch have reached, and back if half of them cannot have reached its own. So no minority moves it for the cell.
 //
 // A gap in the node's running, such as a pause or a restart, looks just like a leap of its counter. So a gap is left
 // out, and the node is unsure, until others bear it out: two that ran through it, or else most of those that answer.
@@ -79,6 +79,8 @@ func (r *Reading) Move(by Millis) {
 type Answer struct {
 	Reading
 	From NodeID
+	// Abroad means that the peer is of another cell, which shares shards with this one.
+	Abroad bool
 	// The peer read its clock between these two moments.
 	Asked, Heard time.Duration
 }
@@ -202,9 +204,9 @@ func (a *Answer) bounds(now Now) (age, width Millis) {
 }
 
 // Reckon sets the clock by current answers, of which there must be two if two peers can be reached. Cell is how many machines
-// have a say in the date. It reports whether any answers dispute the date, so that the whole cell should be asked.
+// have a say in the date, and inTouch how many are not silent. It reports whether any answers dispute the time or the date, so that the whole cell should be asked.
 // If none of them has a time, a founder begins one, and any other node stays unsure.
-func (c *Clock) Reckon(now Now, answers []Answer, cell int, founder bool) (disputed bool) {
+func (c *Clock) Reckon(now Now, answers []Answer, cell, inTouch int, founder bool) (disputed bool) {
 	var sure spans
 	var leads []Millis
 	var blur Millis
@@ -219,9 +221,12 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell int, founder bool) (dispu
 			}
 		}
 	}
-	if len(sure.lows) >= 2 {
+	switch {
+	case c.sure:
+		disputed = c.conform(now, answers, inTouch)
+	case len(sure.lows) >= 2:
 		c.follow(&sure)
-	} else if !c.sure {
+	default:
 		if c.time = max(c.time, c.countGap(now, answers, founder)); c.time == 0 {
 			return false
 		}
@@ -235,22 +240,48 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell int, founder bool) (dispu
 		c.time = c.wall - c.lead
 	}
 	c.gap, c.missed, c.sure = 0, 0, true
-	return c.reckonDate(now, answers, leads, cell)
+	return c.reckonDate(now, answers, leads, cell) || disputed
 }
 
-// follow goes by peers that are sure. Small differences are left to steering: to take the higher side each time would speed the cell up.
+// follow ends a gap by peers that are sure.
 func (c *Clock) follow(peers *spans) {
 	reached, _ := peers.agreed(2)
-	own, furthest := c.time+c.gap, slices.Max(peers.highs)
-	switch {
-	case c.sure && own >= reached-clockSlack && own <= furthest+clockSlack:
-	case c.sure:
-		c.time = reached
-	case own <= furthest:
-		c.time = max(own, reached)
-	default:
-		c.time = max(c.time, reached)
+	if c.time+c.gap <= slices.Max(peers.highs) {
+		c.time += c.gap
 	}
+	c.time = max(c.time, reached)
+}
+
+// conform keeps a clock that is sure to those of its peers, and reports whether most of those still differ.
+// Small differences are left to steering: to take the higher side each time would speed the cell up.
+func (c *Clock) conform(now Now, answers []Answer, inTouch int) (disputed bool) {
+	var home, abroad spans
+	home.add(c.time, 0)
+	for i := range answers {
+		a := &answers[i]
+		if age, width := a.bounds(now); a.Sure && a.Abroad {
+			abroad.add(a.Time+age, width)
+		} else if a.Sure {
+			home.add(a.Time+age, width)
+		}
+	}
+	reached, notPassed := home.most()
+	least, most := Millis(0), unbounded
+	if n := len(home.lows); n > max(inTouch/2, 2) {
+		least, most = home.lows[n-max(inTouch/2, 1)-1], home.highs[max(inTouch-1, 2)/2]
+	} else if n > 2 { // no other can have reached it
+		most = home.highs[n-2]
+	}
+	if len(abroad.lows) >= 2 { // the cell that is behind catches up
+		ahead, _ := abroad.most()
+		least, most = max(least, ahead), max(most, ahead)
+	}
+	if c.time < least-clockSlack {
+		c.time = least
+	} else if c.time > most+clockSlack {
+		c.time = max(least, reached)
+	}
+	return len(home.lows) > 2 && (c.time < reached-clockSlack || c.time > notPassed+clockSlack)
 }
 
 // countGap returns the time for a node that has too few peers that are sure, as when all were down together.

@@ -36,7 +36,7 @@ func (w *watch) hear(late time.Duration, walls ...Millis) {
 		t := w.truth().Add(-late)
 		answers = append(answers, Answer{Reading: Reading{Time: t, Count: t, Sure: true, Wall: t + ahead}, Asked: w.now.Mono - late, Heard: w.now.Mono})
 	}
-	w.Reckon(w.now, answers, 5, true)
+	w.Reckon(w.now, answers, 5, 5, true)
 }
 
 func (w *watch) want(t *testing.T, when string, lead Millis) {
@@ -108,12 +108,12 @@ func TestNewMachinesWallClocksBearOutALoneMachinesGap(t *testing.T) {
 		fresh := &watch{NewClock(w.now), w.now}
 		answer := func(from *watch) Answer { return Answer{Reading: from.Reading(), Asked: w.now.Mono, Heard: w.now.Mono} }
 		blank, lone := answer(fresh), answer(w)
-		if fresh.Reckon(w.now, []Answer{blank, blank}, 5, false); fresh.Sure() {
+		if fresh.Reckon(w.now, []Answer{blank, blank}, 5, 5, false); fresh.Sure() {
 			t.Error("new machines have found a time among themselves")
 		}
-		fresh.Reckon(w.now, []Answer{lone, blank}, 5, false)
+		fresh.Reckon(w.now, []Answer{lone, blank}, 5, 5, false)
 		fresh.want(t, "on a new machine after "+name, 0)
-		w.Reckon(w.now, []Answer{blank, blank}, 5, false)
+		w.Reckon(w.now, []Answer{blank, blank}, 5, 5, false)
 		w.want(t, "after "+name, 0)
 	}
 }

@@ -32,10 +32,15 @@ type census struct {
 	// The last one began at began, and asked so many. Each of the answers has been reckoned with, unless fresh.
 	began time.Duration
 	asked int
+	// inTouch counts the machines of the cell that were not silent then, with this one.
+	inTouch int
 	// abroad counts the machines of other cells that it asked as well.
-	abroad  int
-	answers []cluster.Answer
-	fresh   bool
+	abroad int
+	// guide is the one cell that a clock which is sure asks. One that was ahead stays so until guidedUntil.
+	guide       cluster.CellID
+	guidedUntil time.Duration
+	answers     []cluster.Answer
+	fresh       bool
 	// wide means that it asked everyone, and widen that the next is to, since a panel has not settled the time or the date.
 	wide, widen bool
 	// The next begins at due, which a doubt brings forward to gap after the last.
@@ -146,6 +151,7 @@ func (c *census) keepAnchor() {
 func (c *census) ask() {
 	now := c.now.Mono
 	peers := slices.DeleteFunc(slices.Clone(c.roster.Peers()), func(p *roster.Peer) bool { return p == c.roster.Self() || p.Silent() || p.Fenced })
+	c.inTouch = len(peers) + 1
 	if c.wide = c.widen || len(peers) <= censusPanel; !c.wide {
 		c.env.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 		peers = peers[:censusPanel]
@@ -166,9 +172,15 @@ func (c *census) ask() {
 func (c *census) askOtherCells(ping *wire.Ping) {
 	var contacts []cluster.Contact
 	for _, row := range c.cells.atlas {
-		if c.cells.grown() && !c.cells.scales.Of(row.Cell).Loose && row.Cell != c.Self().Cell {
+		if c.cells.grown() && c.mayGuide(row.Cell) {
 			contacts = append(contacts, row.Contacts...)
 		}
+	}
+	if c.clock.Sure() && contacts != nil {
+		for drawn := c.now.Mono < c.guidedUntil; !drawn || !c.mayGuide(c.guide); drawn = true {
+			c.guide = cluster.CellID(c.env.Rand.IntN(len(c.cells.atlas)))
+		}
+		contacts = slices.Clone(c.cells.atlas[c.guide].Contacts)
 	}
 	c.abroad = min(len(contacts), censusPanel)
 	for i := range c.abroad {
@@ -176,6 +188,10 @@ func (c *census) askOtherCells(ping *wire.Ping) {
 		c.out.Control(contacts[drawn], ping)
 		contacts[drawn] = contacts[i]
 	}
+}
+
+func (c *census) mayGuide(cell cluster.CellID) bool {
+	return int(cell) < len(c.cells.atlas) && cell != c.Self().Cell && !c.cells.scales.Of(cell).Loose && len(c.cells.atlas[cell].Contacts) > 0
 }
 
 // answer completes the answer to a peer's census. Most wall clocks may have jumped though ours has not.
@@ -204,7 +220,11 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	if scale.Loose || (foreign && c.abroad == 0) {
 		return
 	}
+	answer.Abroad = foreign
 	answer.Move(scale.Trails - c.cells.trails())
+	if foreign && answer.Time > c.clock.Time() && c.clock.Differs(answer.Time) {
+		c.guide, c.guidedUntil = pong.Cell, c.now.Mono+2*censusEvery
+	}
 	if foreign && c.clock.Time() != 0 {
 		answer.Wall = 0 // it has no say in the date
 	}
@@ -228,7 +248,7 @@ func (c *census) reckon() {
 	}
 	machines := max(c.roster.Clocks(c.allShardsServe())+len(c.cells.strangers()), cluster.ReplicationFactor)
 	// A cell has no time if all say so. Nor has it where a node that has heard none holds replicas, which a founding or a recovery made.
-	disputed := c.clock.Reckon(c.now, c.answers, machines, (len(c.answers)+1 >= machines && c.abroad == 0) || !c.host.Empty())
+	disputed := c.clock.Reckon(c.now, c.answers, machines, c.inTouch, (len(c.answers)+1 >= machines && c.abroad == 0) || !c.host.Empty())
 	if c.fresh = false; !c.clock.Sure() {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestOpenBugTwoFastCountersEndLifetimesEarly(t *testing.T) {
+func TestTwoFastCountersEndNoLifetimeEarly(t *testing.T) {
 	inIdleFleet(t, 8, func(w *world) {
 		s := (&stage{world: w, near: w.gateways[0]}).startSessions(t, time.Minute)
 		for range 4000 {
@@ -16,7 +16,7 @@ func TestOpenBugTwoFastCountersEndLifetimesEarly(t *testing.T) {
 			w.pass(10 * time.Millisecond)
 		}
 		if slices.ContainsFunc(s.keys, func(k *key) bool { op := s.call(s.near, k, k.read()); return op.err == nil && op.reply == null }) {
-			t.Skip("expected to fail: lifetimes of a minute have ended after 40 s (journal/bugs/lifetimes-end-early.md)")
+			t.Error("lifetimes of a minute have ended after 40 s")
 		}
 	})
 }
