@@ -12,8 +12,11 @@
 After mending clocks that were a year ahead that would last a year. So a step of over 10 s is followed, as on Valkey.
 The fall itself is not logged. So `TIME` can also go back if the leader changes during the step, to a node that saw it earlier or has started since.
 
-The order is still only among scripts that declare a key of the shard. A shard that a script finds later cannot change the time that it was told, without another run of every such script. That was not built.
+**A second fix.** The order was only among scripts that declared a key of the shard, since every run must be told the same time. A script that has read `TIME` and come to other keys now runs once more, with a time past all of theirs (`Retime`).
+To move the time at each fetch would never end for one that names keys after it. That costs such scripts a round trip. Shards whose times are on another scale still have no say, which has no test.
+
+**No fix is possible for a large step.** Let the date be set back by a day. Then `TIME` either falls, or is wrong by up to a day, and a lifetime that is set from it is too. Running it at half speed would keep limiters going, but be wrong for two days.
 
 **Cost.** That wait, of up to 10 s.
 
-**Test.** `TestTimeRisesWhenTheDateIsSetBack`; `test/faults/script_time_goes_back.py`. `TestOpenBugTimeGoesBackWithALargeStepOfTheDate` and `test/faults/script_time_repeats.py` show what is left.
+**Test.** `TestTimeRisesWhenTheDateIsSetBack`; `TestTimeRisesOnAKeyThatNoScriptDeclares`; `test/faults/script_time_goes_back.py` and `script_time_repeats.py`. `TestOpenBugTimeGoesBackWithALargeStepOfTheDate` shows what is left.

@@ -2,8 +2,10 @@ package command
 
 import (
 	"math"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 )
 
@@ -103,4 +105,16 @@ func (c *collection) copyAcross(to *head, by cluster.Millis) error {
 	}
 	c.x.enter(to.hash)
 	return c.x.saveEntry(to, &whole)
+}
+
+// Retime returns the states of an image with TIME moved past that of every shard in it, and whether it has moved.
+// A script's TIME is then later than that of every one which had changed those keys. Age is as in Run.
+func Retime(states []byte, age time.Duration) (retimed []byte, moved bool) {
+	m, err := decodeImage(states, cluster.Format6, nodeSpread.Add(age))
+	if err != nil || m.latest <= m.instant {
+		return states, false
+	}
+	r := codec.NewReader(states)
+	retimed = codec.AppendUints(nil, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), max(r.Uint(), uint64(m.latest))) // the first imageShard
+	return append(retimed, states[len(states)-r.Len():]...), true
 }

@@ -77,6 +77,8 @@ type image struct {
 	// start from what the shards said when they were first asked. Told is the last time that was given, or zero.
 	instant, told eval.Micros
 	seed          [2]uint64
+	// latest is what instant would be if every answer counted.
+	latest eval.Micros
 	// now and lead are the image's own, and shift is that of the shard that the commands have come to: see setTimes.
 	now, lead, shift cluster.Millis
 	shifts           Shifts
@@ -121,7 +123,11 @@ func decodeImage(b []byte, format cluster.Format, spread cluster.Millis) (*image
 				m.now, m.lead = s.now, s.lead
 			}
 			s.apart = s.lead != m.lead || max(s.now-m.now, m.now-s.now) > spread
-			if instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}; !found && !asked[s.first] && !s.apart {
+			instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}
+			if !s.apart {
+				m.latest = max(m.latest, instant)
+			}
+			if !found && !asked[s.first] && !s.apart {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
 			}
 			m.shards = append(m.shards, s)
@@ -151,7 +157,7 @@ func decodeImage(b []byte, format cluster.Format, spread cluster.Millis) (*image
 	return m, nil
 }
 
-// EndDeclared marks the end of an image's declared keys. No shard that is added later changes TIME or a random choice.
+// EndDeclared marks the end of an image's declared keys. No shard that is added later changes TIME or a random choice, but for Retime.
 func EndDeclared(image []byte) []byte { return append(image, imageFound) }
 
 // shardOf returns the shard of a hash. A hash of a shard that the image lacks has been missed anyway.

@@ -43,7 +43,10 @@ type computation struct {
 	held bool
 	// paged means that the cluster is below cluster.Format6.
 	paged bool
-	host  int
+	// retimed means that TIME has been moved past the shards that the commands came to, and timedRounds is keyRounds then.
+	retimed     bool
+	timedRounds int
+	host        int
 	// fetchedFrom is when it asked for its first keys.
 	fetchedFrom time.Duration
 	// keyRounds counts the rounds that have fetched missed keys, laps those that have asked for rows, and cramped those for which there was too little room.
@@ -242,7 +245,7 @@ func (c *computation) fill() {
 	if len(c.lacking) > 0 || c.paged {
 		c.laps++
 	}
-	if c.keyRounds > maxRounds {
+	if c.keyRounds-c.timedRounds > maxRounds {
 		c.refuse(errRounds)
 		return
 	}

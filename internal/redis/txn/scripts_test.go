@@ -94,3 +94,17 @@ func TestTimeRisesOnAKeyWhicheverShardIsTheHome(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+// The scripts also name a key after the time, so each new time brings them to another.
+func TestTimeRisesOnAKeyThatNoScriptDeclares(t *testing.T) {
+	const push = "local t = redis.call('TIME') t = string.format('%d%06d', t[1], t[2]) redis.call('SET', t, 1) return redis.call('RPUSH', 'times', t)"
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 8)
+		for i := range 40 {
+			w.want(one("eval", push, "1", fmt.Sprint("own", i)), strconv.Itoa(i+1))
+		}
+		const fell = "local all = redis.call('LRANGE', KEYS[1], 0, -1) for i = 2, #all do if all[i] + 0 <= all[i-1] + 0 then return i end end return 0"
+		w.want(one("eval", fell, "1", "times"), "0")
+		time.Sleep(time.Second)
+	})
+}

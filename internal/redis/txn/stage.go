@@ -31,6 +31,8 @@ func (c *computation) finish() {
 	switch r := c.result; {
 	case c.meetsFence(), c.isBarred():
 		c.turnBack()
+	case r.Told != 0 && c.retime():
+		c.lap()
 	case !c.held && len(r.Changes) == 0 && (r.Told == 0 || !c.write):
 		c.conclude(r.Replies, r)
 	case c.held && r.Expired > r.Earliest:
@@ -38,6 +40,18 @@ func (c *computation) finish() {
 	default:
 		c.stage()
 	}
+}
+
+// retime throws a run away whose TIME is from before some of its keys were fetched, and reports whether it has.
+// It does so only once, since commands that name a key after the time come to another in each run.
+func (c *computation) retime() bool {
+	if c.retimed || c.paged || !c.write {
+		return false
+	}
+	if c.image.states, c.retimed = command.Retime(c.image.states, c.age()); c.retimed {
+		c.result, c.timedRounds, c.cramped = nil, c.keyRounds, 0
+	}
+	return c.retimed
 }
 
 // timeIn returns a time of the commands on the scale of a part's shard.
