@@ -1,4 +1,4 @@
-# A clean stop, a reboot and one lost voter need `recover` (open)
+# A clean stop, a reboot and one lost voter need `recover` (open in part)
 
 **Found by** a model-made reading of the cost of [the fix for two old disks](two-old-disks.md).
 
@@ -23,7 +23,10 @@ The four have the same disks and no marks in both runs, and hear the same. If th
 | In turn, and E earlier | A stopping node tells nobody. So let E only be cut off at that moment, keep running, and be reachable again when C and D restart |
 | `SIGTERM` in turn | Shards park on the last machines: see [the shutdown of all](shutdown-of-all.md) |
 
-**Fix.** None. So the wait is needed with these messages and that premise. It can be moved to other runs, as below.
+So a stopped cell of five cannot survive both of these, whatever the protocol: any two lost without a reboot, and any one lost with a reboot. Nor can it survive two lost with a reboot, since the other three may have served.
+
+**Fix.** `SIGTERM` now makes the choice that `SIGUSR1` makes: every node leaves a stop record, and gives up its mark (`shutdownWitnesses`). That signal mostly comes from a machine's shutdown, which erases the mark anyway, and one loss is likelier than two.
+Its witnesses include the machines that have stopped since its own signal, so a loop works as well as signals at once. The rules for a claim are unchanged. `SIGINT` and `SIGUSR1` in turn stay as they were, which is as good as a crash.
 
 **What else was tried.** No code. These were worked through:
 
@@ -33,9 +36,7 @@ The four have the same disks and no marks in both runs, and hear the same. If th
 | Keep both, and have a start on the mark tell a few witnesses, and one without it ask nearly all | It also drops the premise, though it would outlast a zone in a cell of six to eight. In one of five the two sets cannot share two witnesses |
 | A farewell, so that A and B know that E cannot count without them | The only one that costs no other run, and it mends only the fourth row. It is a new case in which two doubtful voters count, on the word of others, and was judged too great a risk to writes for that |
 
-[Better witnesses](orderly-stop-then-zone.md) would let a cell of six leave records after `SIGTERM` too. That was left out: it would then need four of its machines back even without a reboot, and a cell of five would gain nothing.
-A crash of the processes in these runs needs `recover` as well.
+**Cost.** In a cell of five, a stop by `SIGTERM` without a reboot now needs four machines back, where three did. That is worse than a crash. A cell of three needs all. Six still do without a zone.
 
-**Cost.** The shard waits for the machine, or for `recover --accept-data-loss`, which loses nothing unless two disks really are old.
-
-**Test.** `test/faults/clean_stop_then_loss.py`, which is expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".
+**Test.** `TestACellReturnsFromAShutdownAndAReboot` and `test/faults/clean_stop_then_loss.py`. A first form of that test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
+`stops_in_turn_then_loss.py` and `five_stop_then_zone.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".

@@ -1,4 +1,4 @@
-# A clean shutdown of every machine left all shards down (open)
+# A clean shutdown of every machine left all shards down (open in part)
 
 **Found by** model-made tests of the operator's tools, and of replication and membership.
 
@@ -18,11 +18,13 @@ The process also waited only 2 s beyond its limit, though the stop record is all
 | That record, and the mark as well | A twin on the image and the original would both resume, each as the only voter |
 | Promote the demoted again when the last signal comes | It helps only in the 3 s for which they are still there |
 
-What is left must wait, given that a parked shard's voter counts after a restart without a reboot. In one run the last machine stops, all reboot, and all return. In another its disk is imaged at that stop,
+What was left had to wait, given that a parked shard's voter counts after a restart without a reboot. In one run the last machine stops, all reboot, and all return. In another its disk is imaged at that stop,
 it restarts on its mark, gains two new machines and saves a write with them. Then those two are cut off, and it starts on the image beside the four that it had demoted. The five have the same disks and hear the same in both runs,
 and the second has only one old disk. Nor can it refuse to park: until its own signal, it sees a wave that spares it.
 
-**Cost.** A shard still parks on the last machine if that gets its signal only after the others have under 3 s left.
+**A second fix** gives that premise up, but only where the others left by `SIGTERM` too, which their records now say. The last machine names them as witnesses, and erases its mark. After a cloud's wave it keeps the mark.
 
-**Test.** The story `parking_with_nowhere_to_go`. The longer wait for the stop record has no test.
-`test/faults/shutdown_far_apart.py` shows what is left, and is expected to fail. So is `half_upgraded_shutdown.py`: beside nodes of 0.7 no copy can be salvaged, so shards must still park. Beside nodes of 0.8 it passed in two runs of two.
+**Cost.** A shard still parks on the last machine if that gets its signal only after the others have under 3 s left, and then needs that machine back.
+If the others were ended for good by `SIGTERM`, and the last is stopped by it too, its restart needs `recover` even without a reboot. A last node of release 0.7 still leaves no record.
+
+**Test.** The story `parking_with_nowhere_to_go`, `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/shutdown_far_apart.py` and `half_upgraded_shutdown.py`. The longer wait for the stop record has no test.
