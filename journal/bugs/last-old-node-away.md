@@ -17,3 +17,5 @@ A longer shutdown still closes the way back. So does a silence of ten minutes wh
 
 **Test.** `TestTheOldMachineThatIsKeptForLastIsNotGivenUp` in `internal/core/planner`, `TestAnOldMachineThatWasGivenUpKeepsTheWayBack` in `internal/core/node`, and `TestRecoverEndsAnUpgradeThatWaitsForANamedMachine` in `internal/ops/admin`.
 `TestOpenBugALongShutdownClosesTheWayBack` in `internal/core/node` shows what is left, and is expected to fail.
+
+A later reading found no way either. Release 0.8 does not say whether its notice is a signal or the cloud's, so its last record is the same for a machine that is off and one that no longer exists.

@@ -1,4 +1,4 @@
-# A cell that was emptied by `SIGTERM` stayed unavailable (open in part)
+# A cell that was emptied by `SIGTERM` stayed unavailable
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Fix.** If no machine of its cell stays, an empty node runs on until the cell is vacant, or its notice ends (`node/farewell.go`). That row goes to all cells at once. `drain` waits for founded cells too.
 
-**Cost.** Those nodes exit a few seconds later. A cell whose machines are all killed in those seconds is still missed, until a new machine joins it.
+**Cost.** Those nodes exit a few seconds later.
 
-**Test.** `TestACellThatIsStoppedSaysThatItIsVacant` and its plant, and the check `stopped_cell_stays_unavailable`.
+**A second fix.** A cell whose machines were all killed in those seconds was still missed. The status now takes a silent cell for vacant if the others' healthy shards have every hash. It still waits out its timeout for that cell, and counts it again while any shard is degraded.
+
+**Test.** `TestASilentCellHasNoShardIfTheOthersHaveAll`, `TestACellThatIsStoppedSaysThatItIsVacant` and its plant, and the check `stopped_cell_stays_unavailable`.

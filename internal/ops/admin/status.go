@@ -138,19 +138,26 @@ func (c *Client) status(ctx context.Context, wait patience) (*Status, error) {
 // merge sums the planners' answers. Heard are the cells of which any other machine has answered.
 func merge(spec cluster.Spec, atlas cluster.Atlas, cells []*wire.CellStatus, heard ...cluster.CellID) *Status {
 	status := &Status{Spec: spec, Directory: "healthy", Machines: []wire.MachineStatus{}}
+	var healthy cluster.Coverage
+	for _, cell := range cells {
+		if cell != nil {
+			healthy += cell.Healthy
+		}
+	}
 	for i, cell := range cells {
 		var outlook StandbyOutlook
+		empty := vacant(cells, i) || (cell == nil && healthy.Whole()) // it may have died before it could say so
 		if cell != nil {
 			outlook, status.Growth = outlookOf(cell), cell.Growth
 		} else {
 			n := shardsIn(spec, atlas, i)
-			if vacant(cells, i) {
+			if empty {
 				n = 0
 			}
 			cell = &wire.CellStatus{Shards: wire.ShardCounts{Total: n, Unavailable: n}}
 			cell.Shards.BySafeCopies[0] = n
 		}
-		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String(), vacant(cells, i)})
+		status.Cells = append(status.Cells, CellStatus{cluster.CellID(i), cell.Planner, cell.Shards, outlook, cell.Planner.String(), empty})
 		sum := &status.Shards
 		sum.Total += cell.Shards.Total
 		sum.Healthy += cell.Shards.Healthy
