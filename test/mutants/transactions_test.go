@@ -170,6 +170,11 @@ func TestTransactionMutants(t *testing.T) {
 			}
 		})
 	}
+	t.Run("a train that is confirmed on its tries", func(t *testing.T) {
+		t.Parallel()
+		catcher{"redis/txn", "TestAWriteIsConfirmedOnlyOnceEachShardHasAppliedItsPart", "still depended on the other shard"}.catch(t,
+			edit{"redis/txn/attempt.go", "a.write && len(e.dues) > 1 {", "a.write && len(e.dues) < 0 {"})
+	})
 	t.Run("a train that goes on with a member that has left", func(t *testing.T) {
 		t.Parallel()
 		catcher{"redis/txn", "TestATrainGoesWithoutAMemberThatWasGivenUpInTheYard", "a member that had left was carried"}.catch(t,

@@ -17,7 +17,7 @@ func TestAScriptDoesNotTakeTheLastOnesDeletionForAChange(t *testing.T) {
 }
 
 func TestAScriptsTrySharesAnEntryWithTheLastOnesCommit(t *testing.T) {
-	if entries := scriptsInTurn(t, "redis.call('INCR', key)"); entries < 39 || entries > 65 {
+	if entries := scriptsInTurn(t, "redis.call('INCR', key)"); entries < 2*39 || entries > 39+65 {
 		t.Errorf("39 scripts took %d entries in one shard", entries)
 	}
 }

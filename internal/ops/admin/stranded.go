@@ -12,8 +12,8 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// A transaction is confirmed once all its shards have saved their tries. One that has lost writes cannot say whether
-// it saved or refused its own, so the others drop theirs. They lose a write too, then, and the plan must name them.
+// A shard that has lost writes cannot say whether it saved or refused a try, so the others drop those that they have not applied.
+// A gateway of release 0.8 may have confirmed such a transaction, so the plan must name them.
 
 // findStranded sets a plan's Stranded. It asks every cell, since transactions cross them.
 func (c *Client) findStranded(ctx context.Context, plan *Recovery, id cluster.ID, answering []cluster.Machine) error {

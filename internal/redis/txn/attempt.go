@@ -37,6 +37,8 @@ type attempt struct {
 	next       func()
 	alarm      **attempt
 	replyBytes int
+	// heardAt is when a call of a round last ended.
+	heardAt time.Duration
 }
 
 // visit is an attempt's dealings with one shard.
@@ -194,6 +196,7 @@ func (a *attempt) send(q *ask) {
 	}
 	q.take = func(r router.Result) {
 		a.visits[q.part.index].calls--
+		a.heardAt = a.stream.c.mono()
 		a.failed.note(q.part.shard, r.Err)
 		a.pace(q, r)
 		a.timeRound(q)
@@ -487,8 +490,10 @@ func (a *attempt) dense() bool {
 // commit ends an attempt whose tries are all saved.
 func (a *attempt) commit() {
 	c := a.stream.c
-	crowded, everywhere := c.crowded.at(c.mono()), c.offersRides(len(a.logged())) || a.plan.all != nil
 	a.disarm()
 	a.gather()
-	c.owe(a.step.ID, a.logged(), func(shard cluster.ShardID) bool { return everywhere || crowded(shard) })
+	// A lone home needs no other shard's word.
+	if e := c.owe(a.step.ID, a.logged(), c.mono()-a.began >= c.hold(a.write)); a.write && len(e.dues) > 1 {
+		a.run.ending = e
+	}
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -9,12 +10,9 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 )
 
-// A train's clients are answered once its tries are saved. Its shards are then owed steps: the home a Decide, the others a Commit once that
-// is saved, and the home a Forget once those are. Each rides on the next step to its shard, and goes alone only if none comes in time.
-// A step that cannot wait for the Decide brings a Show. Whatever fails here, the shards settle.
-//
-// Where others may want the keys soon, a shard that gets no step is sent the Show as a hint. That ends the locks at once, and
-// costs no entry: the leader logs it with its next write, whoever sends that.
+// Once a train's tries are saved, its shards are owed steps. The home gets a Decide and the others a Show, which apply their parts and go at once.
+// The others then get a Commit once the Decide is saved, and the home a Forget once those are. These ride on the next step
+// to their shard, and go alone only if none comes in time. Whatever fails here, the shards settle.
 
 // linger is the longest that a step waits for a ride.
 const linger = 100 * time.Millisecond
@@ -24,9 +22,15 @@ type ending struct {
 	number uint64
 	// dues has the home's first.
 	dues        []due
+	byShard     map[cluster.ShardID]*due
 	uncommitted int
 	// overdue means that nothing is to wait for a ride any longer, and broken that a step has failed.
 	overdue, broken bool
+	// late means that its hold was over when it committed. A recovery may have dropped it meanwhile, so only a step that finds its try counts as applied.
+	late bool
+	// withheld are the runs that wait for it. They get timers only once it is timed, after linger.
+	withheld []*withheld
+	timed    bool
 }
 
 // due is what one shard is owed.
@@ -35,8 +39,11 @@ type due struct {
 	shard cluster.ShardID
 	// flying counts the calls that carry it.
 	flying int
-	// hurried means that it gets a hint.
-	hurried, hinted, unlocked, closed bool
+	// sent means that it has gone alone.
+	sent, unlocked, closed bool
+	// Runs are waiting until the shard is heard to have applied its part, or not.
+	heard, applied bool
+	waiting        []*withheld
 }
 
 // ride is a due on its way.
@@ -50,9 +57,9 @@ type ends struct {
 	byShard map[cluster.ShardID][]*due
 	// changed are those that may have to go alone now.
 	changed []*due
-	// recent is about how many dues there were in the linger before countedAt.
-	recent    float64
-	countedAt time.Duration
+	// released are the runs whose callers are to be told, and anyReleased says whether there are some.
+	released    []*run
+	anyReleased atomic.Bool
 }
 
 // step returns what the shard can be sent now, or zero.
@@ -72,8 +79,7 @@ func (d *due) step() wire.StepKind {
 }
 
 func (d *due) goesAlone() bool {
-	kind := d.step()
-	return kind != 0 && d.flying == 0 && (d.overdue || kind == wire.Decide || (kind == wire.Commit && !d.unlocked && !d.hurried))
+	return d.step() != 0 && (d.flying == 0 && d.overdue || !d.unlocked && !d.sent && (d.flying == 0 || d.overdue))
 }
 
 func (e *ends) reviewAll(of *ending) {
@@ -92,24 +98,13 @@ func (e *ends) close(d *due) {
 // load has a step take along what its shard is owed. One that ends locks goes again even if it is on its way, since this step may pass it.
 func (e *ends) load(shard cluster.ShardID, step *wire.Step) (rides []ride) {
 	for _, d := range e.byShard[shard] {
-		if kind := d.step(); kind != 0 && (d.flying == 0 || (!d.unlocked && step.Kind.Locks())) {
+		if kind := d.step(); kind != 0 && (d.unlocked || !d.late) && (d.flying == 0 || (!d.unlocked && step.Kind.Locks())) {
 			rides, step.Ends = append(rides, ride{d, kind}), append(step.Ends, wire.End{Kind: kind, Number: d.number})
 			d.flying++
 		}
 	}
 	return rides
 }
-
-// hint adds to an Enqueue the ends of its shard's locks that are not on their way yet.
-func (e *ends) hint(shard cluster.ShardID, step *wire.Step) {
-	for _, d := range e.byShard[shard] {
-		if d.wantsHint() {
-			d.hinted, step.Ends = true, append(step.Ends, wire.End{Kind: d.step(), Number: d.number})
-		}
-	}
-}
-
-func (d *due) wantsHint() bool { return !d.hinted && !d.unlocked && !d.closed && d.flying == 0 }
 
 // land takes in whether a step was saved.
 func (e *ends) land(r ride, saved bool) {
@@ -129,36 +124,34 @@ func (e *ends) land(r ride, saved bool) {
 		e.close(r.due)
 	}
 	r.unlocked = true
+	e.hear(r.due, true)
 }
 
 // owe takes over a train that has committed in some shards, of which the first is its home.
-func (c *Coordinator) owe(id wire.TxnID, parts []*part, hurried func(cluster.ShardID) bool) {
-	e := &ending{number: id.Number, dues: make([]due, len(parts)), uncommitted: len(parts) - 1}
+func (c *Coordinator) owe(id wire.TxnID, parts []*part, late bool) *ending {
+	e := &ending{number: id.Number, dues: make([]due, len(parts)), uncommitted: len(parts) - 1, late: late}
+	e.byShard = make(map[cluster.ShardID]*due, len(parts))
 	c.update(func() {
 		c.counts.Committed++
 		for i, p := range parts {
-			e.dues[i] = due{ending: e, shard: p.shard, hurried: hurried(p.shard)}
+			e.dues[i], e.byShard[p.shard] = due{ending: e, shard: p.shard}, &e.dues[i]
 			c.ends.byShard[p.shard] = append(c.ends.byShard[p.shard], &e.dues[i])
 		}
 		c.ends.reviewAll(e)
 	})
 	c.options.After(linger, func() {
+		var waiting []*withheld
 		c.update(func() {
-			e.overdue = true
+			waiting = slices.DeleteFunc(e.withheld, func(w *withheld) bool { return w.run == nil })
+			e.overdue, e.timed, e.withheld = true, true, nil
 			c.ends.reviewAll(e)
 		})
+		for _, w := range waiting {
+			c.limit(w)
+		}
 		c.sendEnds()
 	})
-}
-
-// offersRides counts a train's dues, and reports whether trains have lately come to each shard twice within linger. Most dues can then wait for one.
-func (c *Coordinator) offersRides(dues int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e, now := &c.ends, c.mono()
-	before := e.recent * float64(linger) / float64(linger+now-e.countedAt)
-	e.recent, e.countedAt = before+float64(dues), now
-	return before >= 2*float64(c.backend.Map().Len())
+	return e
 }
 
 // owesUnlocking reports whether a shard may still have locks of a train that has committed.
@@ -176,14 +169,6 @@ func (c *Coordinator) load(shard cluster.ShardID, step *wire.Step) []ride {
 	return c.ends.load(shard, step)
 }
 
-// hint is that of ends, with the cut as for load.
-func (c *Coordinator) hint(shard cluster.ShardID, step *wire.Step) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	step.Cut = c.cut
-	c.ends.hint(shard, step)
-}
-
 // sendEnds sends the steps that cannot wait for a ride.
 func (c *Coordinator) sendEnds() {
 	var calls []router.Call
@@ -194,10 +179,6 @@ func (c *Coordinator) sendEnds() {
 			c.ends.close(d)
 		case d.goesAlone():
 			calls = append(calls, c.callFor(d))
-		case d.hurried && d.wantsHint():
-			step := wire.Step{Kind: wire.Enqueue, ID: wire.TxnID{Session: c.options.Session}, Cut: c.cut}
-			c.ends.hint(d.shard, &step)
-			calls = append(calls, c.enqueueCall(d.shard, &step))
 		}
 	}
 	clear(c.ends.changed)
@@ -210,19 +191,22 @@ func (c *Coordinator) sendEnds() {
 
 func (c *Coordinator) callFor(d *due) router.Call {
 	own := ride{d, d.step()}
-	d.flying++
+	d.flying, d.sent = d.flying+1, true
 	step := wire.Step{Kind: own.kind, ID: wire.TxnID{Session: c.options.Session, Number: d.number}, Home: d.dues[0].shard, Cut: c.cut}
 	rides := c.ends.load(d.shard, &step)
 	call := c.settlingCall(d.shard, &step)
 	call.Done = func(r router.Result) {
-		saved := c.learn(r, rides).Outcome != wire.StepUnsupported
+		outcome := c.learn(r, rides).Outcome
+		saved := outcome != wire.StepUnsupported
 		c.update(func() {
+			c.ends.hear(d, outcome == wire.StepDone || (saved && !d.late))
 			if c.ends.land(own, saved); !saved {
 				d.broken, d.overdue = true, true
 				c.ends.close(d)
 				c.ends.reviewAll(d.ending)
 			}
 		})
+		c.tellReleased()
 		c.sendEnds()
 	}
 	return call

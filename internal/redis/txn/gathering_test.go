@@ -51,7 +51,7 @@ func TestCommitsRideWhereTrainsAreFrequent(t *testing.T) {
 		for i := range trains {
 			w.value(one(append([]string{"del"}, k[i*width%len(k):][:width]...)...))
 		}
-		if writes.Load() > trains*(width+2) {
+		if writes.Load() > trains*2*width {
 			t.Errorf("they took %d writes", writes.Load())
 		}
 		w.atRest()

@@ -95,7 +95,7 @@ func TestOnlyTheShardThatIsAwayKnowsHowADeadGatewaysTrainEnded(t *testing.T) {
 			if other.want(one("incr", "{"+k[0]+"}beside"), "1"); time.Since(began) > 0 {
 				t.Error("a key outside the train has waited")
 			}
-			if len(result) != landed {
+			if len(result) != 0 {
 				t.Errorf("with %d of the away shard's tries saved, the client has %d answers", landed, len(result))
 			}
 			other.want(one("exists", k[0]), strconv.Itoa(landed))

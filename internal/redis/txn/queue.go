@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
@@ -69,16 +68,12 @@ func markOf(p *part) []uint64 {
 // mark returns an Enqueue.
 func (a *attempt) mark(p *part, keys []uint64) ask {
 	step := wire.Step{Kind: wire.Enqueue, ID: a.step.ID, Ticket: a.step.Ticket, Keys: keys}
-	a.stream.c.hint(p.shard, &step)
-	q := ask{Call: a.stream.c.enqueueCall(p.shard, &step), part: p, take: func(router.Result) {}}
-	if keys != nil && step.Ticket == 0 && step.Ends == nil { // nobody else waits for it yet
+	call := router.Call{To: a.stream.c.backend.Map().Start(p.shard), AtLeader: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil)}
+	q := ask{Call: call, part: p, take: func(router.Result) {}}
+	if keys != nil && step.Ticket == 0 { // nobody else waits for it yet
 		q.Patience, q.Waited = 0, a.waited()
 	}
 	return q
-}
-
-func (c *Coordinator) enqueueCall(to cluster.ShardID, step *wire.Step) router.Call {
-	return router.Call{To: c.backend.Map().Start(to), AtLeader: true, Patience: router.Exempt, Fencing: router.Unfenced, Body: step.Append(nil), Done: func(router.Result) {}}
 }
 
 // covers reports whether an attempt has marked all of a job's keys in crowded shards. Later tickets may have taken any other.
@@ -112,7 +107,7 @@ func (a *attempt) board() {
 // longestGathering is long enough for a nearby client to send its next requests.
 const longestGathering = 10 * time.Millisecond
 
-// gather has a wide train that has waited for others keep the next one in the yard for half a turn, so that its own clients can come along.
+// gather has a wide train that has waited for others keep the next one in the yard for a round and half a turn, so that its own clients can come along.
 // That loses no place in the queue, since another gateway's turn has just begun. The clients of a narrow one can board later.
 func (a *attempt) gather() {
 	if a.ahead == 0 || len(a.visits) <= 2*fewReads {
@@ -120,7 +115,7 @@ func (a *attempt) gather() {
 	}
 	c, trains := a.stream.c, a.trains
 	a.trains = nil
-	c.options.After(min((c.mono()-a.drewAt)/time.Duration(2*(a.ahead+1)), longestGathering), func() {
+	c.options.After(min((c.mono()-a.drewAt)/time.Duration(2*(a.ahead+1))+time.Duration(c.tempo.typical.Load()), longestGathering), func() {
 		c.yard.clear(trains)
 		c.admitWaiting()
 	})

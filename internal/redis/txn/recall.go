@@ -173,10 +173,17 @@ func (a *attempt) arm(after time.Duration) {
 
 func (a *attempt) disarm() { *a.alarm = nil }
 
+// repliesApart is how long after one reply of a slow round the rest may still be coming in. A recall would cost a whole round more.
+const repliesApart = time.Millisecond
+
 // checkPace keeps an attempt whose round is slow from holding up others. It frees its keys before the shards' patience is over, since
 // they could then only ask the one that does not answer.
 func (a *attempt) checkPace() {
 	c := a.stream.c
+	if a.heardAt != 0 && c.mono()-a.heardAt < repliesApart {
+		a.arm(repliesApart)
+		return
+	}
 	took, period := c.mono()-a.roundBegan, c.tempo.alarm()
 	if a.arm(period - took%period); took < period {
 		return

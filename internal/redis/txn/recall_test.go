@@ -27,8 +27,8 @@ func TestAFailedStepOfATrainLeavesAllOrNothing(t *testing.T) {
 		"a lost answer, then a recall": {[]wire.StepKind{wire.Try}, errLost, true, router.ErrNotApplied, "0"},
 		"a lost answer and no recall":  {[]wire.StepKind{wire.Try, wire.Recall}, errLost, true, router.ErrUnknown, "3"},
 		"a lost try and no recall":     {[]wire.StepKind{wire.Try, wire.Recall}, errLost, false, router.ErrUnknown, "0"},
-		"no step after the tries":      {[]wire.StepKind{wire.Decide, wire.Show}, errLost, false, nil, "3"},
-		"no decision":                  {[]wire.StepKind{wire.Decide}, errRefused, false, nil, "3"},
+		"no step after the tries":      {[]wire.StepKind{wire.Decide, wire.Show}, errLost, false, router.ErrUnknown, "3"},
+		"no decision":                  {[]wire.StepKind{wire.Decide}, errRefused, false, router.ErrUnknown, "3"},
 		"no commit":                    {[]wire.StepKind{wire.Commit}, errLost, false, nil, "3"},
 		"no forgetting":                {[]wire.StepKind{wire.Forget}, errRefused, false, nil, "3"},
 	} {
@@ -100,7 +100,7 @@ func (w *world) delay() (writes *atomic.Int64) {
 	return writes
 }
 
-func TestAQuietTrainTakesOneRoundAndItsEndsRide(t *testing.T) {
+func TestAQuietTrainTakesTwoRoundsAndItsEndsRide(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const trains = 50
 		w := newTimedWorld(t, 8)
@@ -108,7 +108,7 @@ func TestAQuietTrainTakesOneRoundAndItsEndsRide(t *testing.T) {
 		for range trains {
 			w.value(one("mset", k[0], "v", k[1], "v", k[2], "v", k[3], "v"))
 		}
-		if took := time.Since(began); took != trains*time.Millisecond || writes.Load() > trains*int64(len(k)+1) {
+		if took := time.Since(began); took != 2*trains*time.Millisecond || writes.Load() > 2*trains*int64(len(k)) {
 			t.Errorf("they took %v and %d writes", took, writes.Load())
 		}
 		w.atRest()

@@ -58,6 +58,8 @@ type run struct {
 	// members is set in a carrier's, and carrier is the stream that has taken this one's job on, or nil.
 	members []*job
 	carrier atomic.Pointer[Stream]
+	// ending, unless it is nil, is the train on which its results rest.
+	ending *ending
 }
 
 // left reports whether any of the run's callers has given it up.
@@ -104,16 +106,17 @@ func (s *Stream) GiveUp() {
 func (s *Stream) enter(event func()) {
 	if r := s.locked(event); r != nil {
 		s.c.admitWaiting()
-		r.done(r.results)
+		s.c.tell(r)
 	}
 	s.c.admitWaiting()
+	s.c.tellReleased()
 	s.c.sendEnds()
 }
 
 // handle is enter for an event that follows from another.
 func (s *Stream) handle(event func()) {
 	if r := s.locked(event); r != nil {
-		r.done(r.results)
+		s.c.tell(r)
 	}
 }
 

@@ -147,6 +147,7 @@ func (j *job) blame(shard cluster.ShardID) { j.blamed = append(j.blamed, shard) 
 // alight goes on with a job whose carrier has ended.
 func (j *job) alight(carrier *job) {
 	if j.run.carrier.Store(nil); j.items[0].ended {
+		j.run.ending = carrier.run.ending
 		j.succeed()
 		return
 	}

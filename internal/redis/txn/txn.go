@@ -21,6 +21,7 @@
 //	patience.go  how long an attempt may take
 //	recall.go    giving an attempt up
 //	ends.go      the steps that follow a commit
+//	confirm.go   how results wait for those
 //	twophase.go  how an attempt ends while a cluster is being upgraded
 package txn
 

@@ -444,7 +444,7 @@ func TestAPipelineTakesAFewCallsForEachShard(t *testing.T) {
 			t.Fatalf("request %d: %q, %v", i, r.Reply, r.Err)
 		}
 	}
-	if w.settled(); w.calls.Load() != 2*16+1 {
+	if w.settled(); w.calls.Load() != 3*16 {
 		t.Errorf("%d calls", w.calls.Load())
 	}
 }

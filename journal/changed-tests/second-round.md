@@ -1,0 +1,13 @@
+# Tests that counted on one round
+
+A write across shards is now [confirmed after a second round](../bugs/recover-drops-a-confirmed-transaction.md). These tests stated the old design. Their workloads and timing are the same.
+
+| Test | Was | Is |
+|---|---|---|
+| `TestAQuietTrainTakesOneRoundAndItsEndsRide`, now `…TwoRounds…` | 1 ms and 5 writes for 4 shards | 2 ms and 8 |
+| `TestCommitsRideWhereTrainsAreFrequent` | 6 writes for 4 shards | 8. Without rides it would be 12 |
+| `TestAPipelineTakesAFewCallsForEachShard` | Exactly 33 calls for 16 shards | Exactly 48 |
+| `TestAScriptsTrySharesAnEntryWithTheLastOnesCommit` | 39 to 65 entries for 39 scripts | One more for each script |
+| `TestAFailedStepOfATrainLeavesAllOrNothing` | OK if no step after the tries lands, or no decision | `UNKNOWN`. All keys must still be written |
+| `TestOnlyTheShardThatIsAwayKnowsHowADeadGatewaysTrainEnded` | An answer once both tries are saved | None yet |
+| `TestWritesAreAnsweredWithinOneHold` | OK within 3 s where each call takes 2 s | `UNKNOWN` within 3 s. A new case wants OK at 1 s |
