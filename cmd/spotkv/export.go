@@ -3,14 +3,16 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
 type exportCommand struct {
-	To  string      `required:"" placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
-	For rdb.Dialect `default:"valkey" enum:"valkey,redis" help:"What will load the file: valkey or redis. It matters only if fields of hashes expire, and for rare streams."`
+	To             string `required:"" placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
+	For            string `default:"valkey" enum:"valkey,valkey-9.1,redis" help:"What will load the file: valkey, valkey-9.1 for that or later, or redis. It matters only if fields of hashes expire, and for rare streams."`
+	AcceptDataLoss bool   `help:"Export without the keys of the shards that 'recover' has recreated empty."`
 	copyFlags
 	s3Flags
 	transferFlags `set:"patience_help=one shard"`
@@ -26,7 +28,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	return c.withSource(ctx, func(source backup.Source) error {
 		return c.showing(ctx, nil, func(o backup.Options) error {
-			contents, err := backup.Export(ctx, source, to, c.For, o)
+			dialect, newValkey := strings.CutSuffix(c.For, "-9.1")
+			o.WithoutLost, o.NewValkey = c.AcceptDataLoss, newValkey
+			contents, err := backup.Export(ctx, source, to, rdb.Dialect(dialect), o)
 			if err == nil {
 				fmt.Printf("Exported %s to %s.\n", describeKeys(contents), c.To)
 			}

@@ -138,6 +138,9 @@ const RecoveryLeap = 1 << 20
 // Predates reports whether a recovery lies between this configuration and another.
 func (c *Config) Predates(other *Config) bool { return RecoveryBetween(c.Version, other.Version) }
 
+// RecoveryFloor returns the least term, version and id from which a recovery of some date leaps.
+func RecoveryFloor(date Millis) uint64 { return uint64(max(date, 0)) << 10 }
+
 // RecoveryBetween reports whether one lies between two versions of a shard's configuration.
 func RecoveryBetween(earlier, later uint64) bool { return later > earlier+RecoveryLeap/2 }
 

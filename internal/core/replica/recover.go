@@ -91,9 +91,9 @@ func cutUp(h *Host, forebear *wire.Forebear) error {
 	return ErrRebuilding
 }
 
-// A rebuilt log leaps with its version, by 16 entries for each millisecond of that one's floor. Stamps are made of
+// VersionsPerIndex has a rebuilt log leap with its version, by 16 entries for each millisecond of that one's floor. Stamps are made of
 // indexes, so no write gets the stamp of a lost one, which a WATCH or a script may still hold.
-const versionsPerIndex = 64
+const VersionsPerIndex = 64
 
 var errChanged = errors.New("the replica has changed since it was inspected")
 
@@ -134,7 +134,7 @@ func (h *Host) Rebuild(order *wire.Rebuild) error {
 		s.Config.Depth = old.state.Config.Depth
 		s.Ledger, s.Applied, s.AppliedTerm = old.state.Ledger, old.log.last(), old.log.lastTerm()
 	}
-	s.Applied = max(s.Applied, s.Config.Version/versionsPerIndex)
+	s.Applied = max(s.Applied, s.Config.Version/VersionsPerIndex)
 	s.Ledger.Shut = s.Ledger.Shut || order.Shut
 	if order.Notifying != nil {
 		s.Ledger.SetNotifying(*order.Notifying)

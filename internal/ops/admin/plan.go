@@ -159,13 +159,12 @@ func (h *held) configs() []cluster.Config { return append([]cluster.Config{h.Con
 // recovery, which planners and gateways remember although no replica may. It comes
 // from the time, and rises much faster than a shard can use numbers up.
 func numberingFloor(survivors []Survivor) uint64 {
-	const perMillisecond = 1 << 10
 	times := make([]cluster.Millis, len(survivors))
 	for i := range survivors {
 		times[i] = survivors[i].Time
 	}
 	slices.Sort(times)
-	return uint64(max(times[(len(times)-1)/2], 0)) * perMillisecond
+	return cluster.RecoveryFloor(times[(len(times)-1)/2])
 }
 
 func highest(shard cluster.ShardID, replicas []held, floor uint64) wire.Rebuild {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -14,6 +15,8 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
+
+const tightWord = "a stream has a word of 16,378 or 2,097,146 bytes"
 
 // Export writes a running cluster's keys to a new RDB file, each shard as of one moment after
 // the call, and each transaction whole or not at all. It returns what the file holds.
@@ -46,6 +49,11 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 				return Contents{}, errLeftOut
 			} else if err != nil {
 				return Contents{}, err
+			} else if c.Emptied && !o.WithoutLost {
+				return Contents{}, fmt.Errorf("shard %d lacks its keys, since `spotkv recover` has recreated it: restore them from a backup first. "+
+					"To do without them, pass --accept-data-loss", shard)
+			} else if w.streams.Age == rdb.TightAge && d == rdb.Valkey && !o.NewValkey {
+				return Contents{}, errors.New(tightWord + ", which Valkey 9.0 would load and misread: delete that entry, or pass --for valkey-9.1")
 			}
 			add(spec.Children(shard, 0, c.Depth))
 			if err := w.rewind(); err != nil {
@@ -67,7 +75,7 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 			return err
 		}
 		if age == rdb.TightAge && o.Tell != nil {
-			o.Tell("A stream has a word of 16,378 or 2,097,146 bytes, so the file needs Valkey 9.1, or with --for redis Redis 8.8. Do not give it to Valkey 9.0, which would misread it.")
+			o.Tell("The file needs Valkey 9.1, or with --for redis Redis 8.8, since " + tightWord + ".")
 		}
 		return file.Finish(age)
 	})

@@ -14,7 +14,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
@@ -176,7 +175,6 @@ func (h *Hand) endSession() {
 
 // copyOwn writes out one of the node's replicas, straight from its tables.
 func copyOwn(l *line, node server.Host, at moment, w encoder) (Copied, error) {
-	at.Request.Reads = cluster.BuildFormats.Newest // whichever release gave the task
 	content, release, err := node.Open(at.Request)
 	if err != nil {
 		return Copied{}, fmt.Errorf("%w: %w", snapshot.ErrRefused, err)

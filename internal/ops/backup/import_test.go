@@ -43,7 +43,23 @@ func loadExport(t *testing.T, c *commandtest.Cluster, program string) *rdbtest.S
 	if program == rdbtest.Valkey {
 		dialect = rdb.Valkey
 	}
-	_, err := testOptions.export(t.Context(), c.Spec(), copyFunc(func(_ context.Context, id cluster.ShardID, w encoder) (Copied, error) {
+	o := testOptions
+	o.NewValkey = true
+	_, err := o.export(t.Context(), c.Spec(), copyOfCluster(c), NewFile{path: path}, dialect)
+	must(t, err)
+	return rdbtest.Start(t, program, path)
+}
+
+func TestAnExportThatValkeyMayMisreadFails(t *testing.T) {
+	source := commandtest.NewCluster(1)
+	_, err := ask(t.Context(), source, source.Map().Start(0), true, command.Words("xadd", "s", "1-1", "f", strings.Repeat("x", 16378)))
+	must(t, err)
+	_, err = testOptions.export(t.Context(), source.Spec(), copyOfCluster(source), NewFile{path: filepath.Join(t.TempDir(), "out.rdb")}, rdb.Valkey)
+	wantError(t, err, "valkey-9.1")
+}
+
+func copyOfCluster(c *commandtest.Cluster) copyFunc {
+	return func(_ context.Context, id cluster.ShardID, w encoder) (Copied, error) {
 		shard, exporter, err := c.Shard(id), command.Exporter{Emit: w.add}, w.begin()
 		exporter.Rows = &rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}
 		exporter.Rows.Scan(shard.Span, func(key, value []byte) bool {
@@ -51,9 +67,7 @@ func loadExport(t *testing.T, c *commandtest.Cluster, program string) *rdbtest.S
 			return true
 		})
 		return Copied{}, errors.Join(err, exporter.Finish())
-	}), NewFile{path: path}, dialect)
-	must(t, err)
-	return rdbtest.Start(t, program, path)
+	}
 }
 
 func TestRealServersFilesGoInAndComeOutTheSame(t *testing.T) {

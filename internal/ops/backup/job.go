@@ -30,6 +30,8 @@ const (
 
 // Options says how hard a backup or a restore works.
 type Options struct {
+	// WithoutLost lets an export lack the keys of recreated shards. NewValkey says that no Valkey before 9.1 will load it.
+	WithoutLost, NewValkey bool
 	// Parallel is how many shards are under way at once, at least one.
 	Parallel int
 	// Rate bounds the bytes a second to or from the cluster. Zero is no bound.

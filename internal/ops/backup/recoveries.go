@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -78,6 +79,18 @@ func (r *restore) checkRecoveries(ctx context.Context) error {
 	return group.Wait()
 }
 
+// predates reports whether a file shows that it was copied before its shard's last recovery, if there is one.
+// One of release 0.8 must do so both by its date and by its place in the log.
+func (m *Manifest) predates(file *ShardFile, recovery cluster.ReplicaID) bool {
+	if recovery == 0 || file.Unrecovered {
+		return true
+	} else if file.Recovery != 0 {
+		return file.Recovery != recovery
+	}
+	floor := uint64(max(recovery, cluster.RecoveryLeap) - cluster.RecoveryLeap)
+	return !m.Finished.IsZero() && cluster.RecoveryFloor(cluster.Millis(m.Finished.UnixMilli())) < floor && file.Index < floor/replica.VersionsPerIndex
+}
+
 // checkFromBefore refuses to fill recreated shards from a backup that copied them after they were recreated.
 func (r *restore) checkFromBefore(ctx context.Context, m *Manifest) error {
 	if len(r.Hashes) == 0 || m.Cluster.ID != r.to.Spec().ID {
@@ -85,14 +98,14 @@ func (r *restore) checkFromBefore(ctx context.Context, m *Manifest) error {
 	}
 	for i, file := range m.Shards {
 		hashes := m.Cluster.Hashes(m.shardAt(i), file.Depth)
-		if file.Recovery == 0 || !r.Hashes.overlap(hashes) {
+		if !file.saved() || !r.Hashes.overlap(hashes) {
 			continue
 		}
 		if err := r.eachRecovery(ctx, hashes, func(shard cluster.Range, now cluster.ReplicaID) error {
-			if now != file.Recovery || !r.Hashes.overlap(shard.HashRange) {
+			if m.predates(&file, now) || !r.Hashes.overlap(shard.HashRange) {
 				return nil
 			}
-			return fmt.Errorf("this backup copied shard %d after `spotkv recover` had rebuilt it, so it lacks the lost keys. "+
+			return fmt.Errorf("this backup copied shard %d after `spotkv recover` had rebuilt it, or does not show otherwise, so it may lack the lost keys. "+
 				"Nothing was changed: name an earlier backup. `spotkv prune --dry-run` lists those of a series", shard.Shard)
 		}); err != nil {
 			return err

@@ -3,13 +3,17 @@ package backup
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
 func TestAJobFailsIfAShardIsRecoveredMeanwhile(t *testing.T) {
@@ -60,5 +64,38 @@ func TestABackupThatStartsAgainStillKnowsOfARecoverySinceItBegan(t *testing.T) {
 	state := replica.State{Config: cluster.Config{Skipped: cluster.IDRanges{{To: 7}}}}
 	if err := r.accept(moment{Spec: sampleSpec, Request: wire.SnapshotRequest{Cut: r.cut.Number}}, &state); !errors.Is(err, errRebuilt) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARecreatedShardIsNotFilledFromALaterBackupOfAnOlderRelease(t *testing.T) {
+	at := time.Now()
+	recovery := cluster.ReplicaID(at.UnixMilli()<<10 + cluster.RecoveryLeap)
+	for name, c := range map[string]struct {
+		finished time.Duration
+		index    uint64
+		refused  bool
+	}{
+		"before":                        {-time.Second, 100, false},
+		"after":                         {time.Second, 100, true},
+		"after, by a clock that trails": {-time.Hour, uint64(recovery) / 64, true},
+	} {
+		dir, target, o := Dir(t.TempDir()), commandtest.NewCluster(int(sampleSpec.Shards)), testOptions
+		m := sample(t, dir, "b")
+		m.Cluster.ID, m.Finished, m.Shards[2].Index, target.Shard(2).Recovery = target.Spec().ID, at.Add(c.finished), c.index, recovery
+		o.Hashes = Hashes{sampleSpec.Hashes(2, 0)}
+		if _, err := m.Restore(t.Context(), dir, target, Keep, o); (err != nil) != c.refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAnExportFailsWithoutTheKeysOfARecreatedShard(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "out.rdb")
+	_, err := testOptions.export(t.Context(), sampleSpec, copyFunc(func(_ context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+		return Copied{Emptied: shard == 2}, w.begin()
+	}), NewFile{path: path}, rdb.Valkey)
+	wantError(t, err, "recreated")
+	if _, err := os.Stat(path); err == nil {
+		t.Error("it has left a file")
 	}
 }

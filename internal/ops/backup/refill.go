@@ -19,7 +19,7 @@ var errNotRefilled = errors.New("restore the lost keys from an earlier backup, a
 type recovered map[cluster.HashRange]cluster.ReplicaID
 
 // findRecovered returns those of some shards that have ever been recovered.
-func (r *restore) findRecovered(ctx context.Context, wanted func(cluster.HashRange) bool) (recovered, error) {
+func (r *restore) findRecovered(ctx context.Context, wanted func(cluster.HashRange, cluster.ReplicaID) bool) (recovered, error) {
 	var mu sync.Mutex
 	found := recovered{}
 	return found, r.inEveryShard(ctx, stepsAtOnce, func(k command.Keyspace, shard cluster.Range) error {
@@ -27,7 +27,7 @@ func (r *restore) findRecovered(ctx context.Context, wanted func(cluster.HashRan
 			return nil
 		}
 		v, err := k.Ask(shard.HashRange, false, command.RecoveryArgs())
-		if err == nil && v.Int != 0 && wanted(shard.HashRange) {
+		if err == nil && v.Int != 0 && wanted(shard.HashRange, cluster.ReplicaID(v.Int)) {
 			mu.Lock()
 			defer mu.Unlock()
 			found[shard.HashRange] = cluster.ReplicaID(v.Int)
@@ -48,9 +48,9 @@ func (r *restore) noteRefilled(ctx context.Context, shards recovered) error {
 }
 
 // refills reports whether a restore brings all that some hashes of this cluster had at the time of its backup.
-func (r *restore) refills(m *Manifest, hashes cluster.HashRange) bool {
+func (r *restore) refills(m *Manifest, hashes cluster.HashRange, recovery cluster.ReplicaID) bool {
 	for i, file := range m.Shards {
-		if (!file.saved() || file.Emptied) && m.Cluster.Hashes(m.shardAt(i), file.Depth).Overlaps(hashes) {
+		if (!file.saved() || file.Emptied || !m.predates(&file, recovery)) && m.Cluster.Hashes(m.shardAt(i), file.Depth).Overlaps(hashes) {
 			return false
 		}
 	}
@@ -73,7 +73,7 @@ func AcceptLosses(ctx context.Context, in Cluster, o Options) error {
 	if err := r.awaitFormat(ctx); err != nil {
 		return err
 	}
-	shards, err := r.findRecovered(ctx, func(cluster.HashRange) bool { return true })
+	shards, err := r.findRecovered(ctx, func(cluster.HashRange, cluster.ReplicaID) bool { return true })
 	if err != nil {
 		return err
 	}

@@ -130,7 +130,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 			return err
 		}
 		var err error
-		r.refilled, err = r.findRecovered(ctx, func(hashes cluster.HashRange) bool { return r.refills(m, hashes) })
+		r.refilled, err = r.findRecovered(ctx, func(hashes cluster.HashRange, recovery cluster.ReplicaID) bool { return r.refills(m, hashes, recovery) })
 		if err == nil && total.Tokens > 0 {
 			err = over("prepared", tokensPass, withTokens(*o))
 		}

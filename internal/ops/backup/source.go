@@ -80,8 +80,9 @@ type Copied struct {
 	Index uint64 `json:"index"`
 	// Depth is the shard's at that position.
 	Depth cluster.Depth `json:"depth,omitempty"`
-	// Recovery is that of its configuration.
-	Recovery cluster.ReplicaID `json:"recovery,omitempty"`
+	// Recovery is that of its configuration. Release 0.8 leaves it out, so only Unrecovered says that there was none.
+	Recovery    cluster.ReplicaID `json:"recovery,omitempty"`
+	Unrecovered bool              `json:"unrecovered,omitempty"`
 	// Emptied means that a recovery had recreated the shard, and that its keys were neither restored nor given up.
 	Emptied bool `json:"emptied,omitempty"`
 	// Events is its notify-keyspace-events.
@@ -121,14 +122,14 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 		err = r.consult(ctx, homes.([]cluster.ShardID))
 	}
 	var undecided error
-	var recreated bool
+	var config cluster.Config
 	if err == nil {
 		err = r.tryReplicas(ctx, shard, false, func(m *cluster.Machine, at moment) (err error) {
 			file, err = copyFrom(m, at, func(state replica.State) (committed []wire.TxnID, err error) {
 				if err := r.accept(at, &state); err != nil {
 					return nil, err
 				}
-				recreated = state.Config.Recreated()
+				config = state.Config
 				if undecided = r.consult(ctx, homesOf(&state)); undecided != nil {
 					r.awaited.Store(shard, homesOf(&state))
 				}
@@ -143,7 +144,8 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 		})
 	}
 	// A node of release 0.8 does not say, and no shard is refilled while there is one.
-	file.Emptied = file.Emptied || (recreated && r.cluster.Format() < cluster.Format7)
+	file.Recovery, file.Unrecovered = config.Recovery(), err == nil && config.Recovery() == 0
+	file.Emptied = file.Emptied || (config.Recreated() && r.cluster.Format() < cluster.Format7)
 	file.Undecided = err == nil && undecided != nil
 	if err = cmp.Or(err, undecided); err != nil {
 		err = fmt.Errorf("copy shard %d: %w", shard, err)
@@ -165,6 +167,7 @@ func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOn
 		Request: wire.SnapshotRequest{Cluster: r.cluster.Spec().ID, Shard: shard, MinIndex: position.least, Class: wire.Backup, Cut: r.cut.Number, StateOnly: stateOnly},
 		Spec:    r.cluster.Spec(), Lead: cluster.Millis(lead.Int), told: position.told,
 	}
+	at.Request.Reads = cluster.BuildFormats.Newest // also where a node makes the copy, since this program judges it
 	return r.tryVoters(ctx, at, use)
 }
 
@@ -230,7 +233,6 @@ func (r *reader) receive(ctx context.Context, m *cluster.Machine, request wire.S
 	if err != nil {
 		return nil, err
 	}
-	request.Reads = cluster.BuildFormats.Newest
 	c := &received{file: file, rest: func(int) error { return ctx.Err() }}
 	encoded, err := r.copier.Receive(ctx, *m, request, c)
 	if err == nil {

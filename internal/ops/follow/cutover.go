@@ -62,6 +62,9 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	if err := k.checkPlan(ctx); err != nil {
 		return o, err
 	}
+	if k.turn.recoveries, err = k.turn.to.recoveries(ctx); err != nil {
+		return o, err
+	}
 	c, err := newComparison(session, k.from, k.turn.to)
 	if err != nil {
 		return o, err
@@ -75,6 +78,9 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 		err = k.verifyStopped(session, c)
 	default:
 		err = k.stopAndVerify(session, c, hangUp)
+	}
+	if err == nil {
+		err = k.checkUnrecovered(session, c.to)
 	}
 	if err = cmp.Or(err, c.checkNoneSilent()); err == nil {
 		o.Fleeting, err = k.from.persist(session, k.turn.Fenced)
@@ -92,7 +98,22 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	if err = k.turn.to.open(ctx, c.pact); !k.stoppedAt.IsZero() {
 		o.Stopped = time.Since(k.stoppedAt)
 	}
-	return o, err
+	if err != nil {
+		return o, err
+	} else if err := k.checkUnrecovered(ctx, k.turn.to); err != nil {
+		return o, fmt.Errorf("the cluster is open, but may lack keys, so do not use it yet: %w\n"+
+			"The source has them all. To start over, lower its %s by %d, and empty the cluster", err, fenceSetting, fenceHeight)
+	}
+	return o, nil
+}
+
+// checkUnrecovered fails if a shard may have lost keys since this run began.
+func (k *cutter) checkUnrecovered(ctx context.Context, to *Target) error {
+	now, err := to.recoveries(ctx)
+	if err == nil && !slices.Equal(now, k.turn.recoveries) {
+		return errors.New("`spotkv recover` has rebuilt a shard during the cut-over")
+	}
+	return err
 }
 
 // inTurn takes some steps until one fails.
@@ -182,11 +203,11 @@ func (k *cutter) resume(ctx context.Context, c *comparison, writesStopped bool) 
 	if !writesStopped {
 		err = k.check(ctx, c.families)
 	}
-	if err == nil && !slices.Equal(k.turn.Decided, c.tallies()) {
+	if err == nil && (!slices.Equal(k.turn.Decided, c.tallies()) || !slices.Equal(k.turn.Recoveries, k.turn.recoveries)) {
 		err = c.quietly(ctx, func() error { return cmp.Or(c.all(ctx), c.differences(1)) })
 	}
 	if err != nil {
-		return fmt.Errorf("an earlier cut-over was cut short, and the cluster lacks any write that the source has taken since: %w\n"+
+		return fmt.Errorf("an earlier cut-over was cut short, and the cluster lacks any write that the source has taken since, and any key that a recovery has lost: %w\n"+
 			"To compare without a fence, stop the writers and pass --writes-stopped. To open the cluster as it is, or to start over, pass --abandon", err)
 	}
 	return nil

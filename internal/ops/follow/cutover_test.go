@@ -490,3 +490,24 @@ func TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")
 }
+
+func TestACutOverNoticesARecoverySinceItsComparison(t *testing.T) {
+	for name, cutShort := range map[string]error{"while it waits": nil, "between two runs": errKilled} {
+		t.Run(name, func(t *testing.T) {
+			b, _, source := followedServer(t)
+			err := b.tapping(func(call router.Call) error {
+				if !bytes.Contains(call.Body, []byte("_pact")) || call.To.First == 0 {
+					return nil
+				}
+				b.shards.Shard(1).Recovery = 7
+				_, err := source.try("debug populate 1 lost") // which the source does not count as a write
+				return errors.Join(err, cutShort)
+			}).cutOver(named(source), false)
+			if cutShort == nil {
+				wantError(t, err, "spotkv recover")
+			} else {
+				wantError(t, b.cutOver(named(source), false), "lost:0")
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,6 +146,22 @@ func (t *Target) pacts(ctx context.Context) (all []command.Pact, err error) {
 		return err
 	})
 	return all, err
+}
+
+// recoveries returns the set of the shards' last recoveries, which no split changes.
+func (t *Target) recoveries(ctx context.Context) (all []int64, err error) {
+	var mu sync.Mutex
+	err = t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		v, err := t.ask(ctx, shard, false, command.RecoveryArgs())
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && v.Int != 0 {
+			all = append(all, v.Int)
+		}
+		return err
+	})
+	slices.Sort(all)
+	return slices.Compact(all), err
 }
 
 func (t *Target) pactAt(ctx context.Context, shard cluster.HashRange) (command.Pact, error) {

@@ -24,6 +24,8 @@ type record struct {
 	Fenced []string
 	// Decided has each master's tally at the decision, and is empty before it.
 	Decided []tally
+	// Recoveries are the shards' from before the keys were compared.
+	Recoveries []int64
 }
 
 // tally stays the same only while a server takes no write.
@@ -38,6 +40,8 @@ type turn struct {
 	to          *Target
 	job, number uint64
 	stored      []byte
+	// recoveries are those that this run began with.
+	recoveries []int64
 }
 
 // read learns the record, and chooses a number above its Turn. The first write then takes the turn.
@@ -77,7 +81,7 @@ func (t *turn) write(ctx context.Context, fenced []string, decided []tally) erro
 		ending = &command.Pact{Job: t.job, Stage: command.Ending}
 	}
 	for len(t.Decided) == 0 {
-		next := codec.Marshal(record{t.job, t.number, t.Step + 1, fenced, decided})
+		next := codec.Marshal(record{t.job, t.number, t.Step + 1, fenced, decided, t.recoveries})
 		if err := t.swap(ctx, command.SwapCutOver(t.stored, next, ending)); err != nil || bytes.Equal(t.stored, next) {
 			return err
 		} else if t.Turn != t.number {

@@ -58,7 +58,7 @@ func (w *world) atRest() {
 		defer mu.Unlock()
 	}
 	if y := &w.yard; len(y.last)+len(y.forming)+len(y.ready)+y.visits+len(w.ends.byShard) != 0 {
-		w.Errorf("the yard is left as %+v, and the ends as %+v", y, w.ends)
+		w.Errorf("the yard is left as %+v, and the ends as %+v", y, &w.ends)
 	}
 	for _, l := range w.gate.lines {
 		if l.used != 0 || !l.empty() {
