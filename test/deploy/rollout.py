@@ -101,6 +101,15 @@ def story():
 
     nodes = k8s.running("spot", "on-demand")
     settle("consolidation", nodes, evict_all)
+    nodes = k8s.running("spot")
+    expect(within(60, lambda: k8s.call("PATCH", spot, {"spec": {"replicas": SPOT - 1}})), "a cut by one was refused")
+
+    def cut_again():
+        allowed = [k8s.call("PATCH", path + "?dryRun=All", {"spec": {"replicas": SPOT - 2}}) for path in (spot, spot + "/scale")]
+        expect(not any(allowed) or not all(p.is_alive() for p in nodes), "a second cut was allowed while the first one's pod still ran")
+        return all(allowed)
+
+    expect(within(PATIENCE, cut_again), "a second cut was never allowed")
     expect(writer.is_alive(), "at some moment no gateway took connections")
     stop.set()
     writer.join()
