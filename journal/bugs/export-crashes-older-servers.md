@@ -1,4 +1,4 @@
-# An export could crash Redis 7.2 (open)
+# An export could crash Redis 7.2
 
 **Found by** a model-made test against real servers. The manual had it as a warning.
 
@@ -8,8 +8,8 @@
 
 **Fix.** Such a file gets RDB version 14, or Valkey's 80, which older servers refuse at the header. The export says which servers it needs.
 
-**Still so.** Valkey 9.0 has version 80 too, so no header keeps it from the file.
+Valkey 9.0 has version 80 too, and no packing suits both it and 9.1. So such an export fails, unless `--for valkey-9.1` says what will load it. A key that makes 9.0 crash while it loads was weighed, and not built: other readers would count it.
 
-**Cost.** A Redis that does not read version 14 refuses such a file, whichever packing it has.
+**Cost.** A Redis that does not read version 14 refuses such a file, whichever packing it has. Such a stream cannot be exported to Valkey 9.0.
 
-**Test.** `TestAnExportThatOlderServersWouldMisreadHasAVersionThatTheyRefuse`.
+**Test.** `TestAnExportThatOlderServersWouldMisreadHasAVersionThatTheyRefuse`, and `TestAnExportThatValkeyMayMisreadFails`.

@@ -76,7 +76,7 @@ var mutants = []struct {
 		{"core/planner/observe.go", "Saves: p.examine(s).state >= degraded", "Saves: true"},
 	}},
 	{"numbering a recovery below an earlier one", "after a second recovery: a shard keeps a voter that has no replica", []edit{
-		{"ops/admin/plan.go", "perMillisecond = 1 << 10", "perMillisecond = 0"},
+		{"ops/admin/plan.go", "RecoveryFloor(times[(len(times)-1)/2])", "RecoveryFloor(0)"},
 	}},
 	{"starting a lifetime by a time that may trail", notLinearizable, []edit{
 		{"core/replica/serve/writes.go", "case l.shard.unsure() && !despiteSeal:", "case false:"},

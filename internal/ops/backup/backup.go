@@ -149,7 +149,7 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 		case !file.Undecided:
 			return Contents{}, p.putOff(shard, failure)
 		}
-		if file.Run == m.ID {
+		if file.Unrecovered = file.Recovery == 0; file.Run == m.ID {
 			file.Run = ""
 		}
 		add(m.Cluster.Children(shard, 0, file.Depth))

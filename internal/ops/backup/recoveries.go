@@ -82,9 +82,9 @@ func (r *restore) checkRecoveries(ctx context.Context) error {
 // predates reports whether a file shows that it was copied before its shard's last recovery, if there is one.
 // One of release 0.8 must do so both by its date and by its place in the log.
 func (m *Manifest) predates(file *ShardFile, recovery cluster.ReplicaID) bool {
-	if recovery == 0 || file.Unrecovered {
+	if recovery == 0 {
 		return true
-	} else if file.Recovery != 0 {
+	} else if file.Recovery != 0 || file.Unrecovered {
 		return file.Recovery != recovery
 	}
 	floor := uint64(max(recovery, cluster.RecoveryLeap) - cluster.RecoveryLeap)

@@ -82,6 +82,7 @@ func TestARecreatedShardIsNotFilledFromALaterBackupOfAnOlderRelease(t *testing.T
 		dir, target, o := Dir(t.TempDir()), commandtest.NewCluster(int(sampleSpec.Shards)), testOptions
 		m := sample(t, dir, "b")
 		m.Cluster.ID, m.Finished, m.Shards[2].Index, target.Shard(2).Recovery = target.Spec().ID, at.Add(c.finished), c.index, recovery
+		m.Shards[2].Unrecovered = false
 		o.Hashes = Hashes{sampleSpec.Hashes(2, 0)}
 		if _, err := m.Restore(t.Context(), dir, target, Keep, o); (err != nil) != c.refused {
 			t.Errorf("%s: got %v", name, err)

@@ -144,7 +144,7 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 		})
 	}
 	// A node of release 0.8 does not say, and no shard is refilled while there is one.
-	file.Recovery, file.Unrecovered = config.Recovery(), err == nil && config.Recovery() == 0
+	file.Recovery = config.Recovery()
 	file.Emptied = file.Emptied || (config.Recreated() && r.cluster.Format() < cluster.Format7)
 	file.Undecided = err == nil && undecided != nil
 	if err = cmp.Or(err, undecided); err != nil {
