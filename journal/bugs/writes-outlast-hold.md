@@ -19,10 +19,15 @@ Its hold now counts from its first call (`TestAStrayedScriptHasOneHoldInAll`).
 
 A fifth fix: go-redis names itself, and has one timeout for a whole pipeline. So an earlier slow call no longer excuses its next pipeline (`TestAPipelineOfGoRedisIsAnsweredInTimeOnASlowConnection`).
 
+A sixth fix starts from the moment at which a patient client and a hasty one differ: the second closes. The gateway remembers for 2 s how a pipeline began that was left after its hold, with writes without a token (`conn/resends.go`).
+The next that begins with the same bytes is not run, and its writes get `UNKNOWN`, which is true whoever sent it. So a library's resend to the same gateway counts once, however long the pipeline is
+(`TestAPipelineThatOutlastsItsClientDoesNotRunAgain`, `long_pipeline_is_sent_again.py`). A harmless resend fails too, and so may another caller's equal pipeline in its place.
+It misses a resend to another gateway, one that comes before the close does, and a close that crosses the last reply.
+
 **What else was tried.** Nothing was built. Counting every queued command's hold from its arrival would fail a long pipeline on a healthy cluster, and hurrying behind every slow call would fail a pipeline of slow commands.
 
 **What is left.** A pipeline can still pass 3 s if its connection is another driver's, and had a slow call within a hold before it, if its slow calls have over 64 KiB, with over three shards away, or if it is simply that long.
-The gateway is not told a client's timeout. Two clients that send the same pipeline of 4 s, one with 3 s of patience and one with a minute, look alike until the first has left. To answer it in time is to fail the other's pipeline, however often it tries. [No gateway can prevent the second write](resent-write-applies-twice.md).
+The gateway is not told a client's timeout. Two clients that send the same pipeline of 4 s, one with 3 s of patience and one with a minute, look alike until the first has left. To answer it in time is to fail the other's pipeline, however often it tries.
 
 **Cost.** Behind such a failure or stall, a command can have as little as 250 ms. Of two small commands that each take over 1.25 s, pipelined on a quiet connection, the second fails, and so does the third of three that take a second each. A read behind a write is tried for 2.5 s, not 4, which on a busy shared connection is most reads.
 

@@ -149,10 +149,7 @@ func once(x *request, args Args) error {
 
 // transactionOnce returns the ONCE among a transaction's encoded commands, or nil, and then the others.
 func transactionOnce(encoded [][]byte) (found *Once, others []Args, err error) {
-	if !slices.ContainsFunc(encoded, func(b []byte) bool {
-		r := codec.NewReader(b)
-		return r.Uint() > 0 && Is(r.Bytes(), "once")
-	}) {
+	if !slices.ContainsFunc(encoded, isOnce) {
 		return nil, nil, nil
 	}
 	var sources Sources
@@ -170,6 +167,20 @@ func transactionOnce(encoded [][]byte) (found *Once, others []Args, err error) {
 		}
 	}
 	return found, others, nil
+}
+
+func isOnce(encoded []byte) bool {
+	r := codec.NewReader(encoded)
+	return r.Uint() > 0 && Is(r.Bytes(), "once")
+}
+
+// HasToken reports whether a command or a Transaction has one for all of it.
+func HasToken(args Args) bool {
+	if !Is(args[0], "_exec") {
+		return Is(args[0], "once")
+	}
+	found, _, _ := transactionOnce(args[2:])
+	return found != nil
 }
 
 // standsAlone reports whether a command is a ONCE that gives its token to its transaction.

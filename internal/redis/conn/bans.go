@@ -21,8 +21,8 @@ const (
 	maxBannedTags = 4 * window
 	// calmWait is how long the reply to a failed write waits for a blind connection to become calm, and restWait for its client to rest.
 	calmWait, restWait = 50 * time.Millisecond, 2 * restTime
-	// Keys of a ban that are no tags: one for input that is too old, and from firstShardKey on one for each shard.
-	staleKey, firstShardKey = anyTag + 1, anyTag + 2
+	// Keys of a ban that are no tags: one for input that is too old, one for a pipeline that is sent again, and from firstShardKey on one for each shard.
+	staleKey, resentKey, firstShardKey = anyTag + 1, anyTag + 2, anyTag + 3
 )
 
 // ban is a failure that the client may not have seen yet.
@@ -92,6 +92,8 @@ func (bs *bans) covers(tag uint64) bool {
 func (bs *bans) refusal(at, first uint64, others []uint64) error {
 	switch bs.expire(at); {
 	case len(bs.counts) == 0:
+	case bs.counts[resentKey] > 0:
+		return errResent
 	case bs.counts[staleKey] > 0:
 		return errStale
 	case bs.covers(first) || slices.ContainsFunc(others, bs.covers):
@@ -120,7 +122,7 @@ func (bs *bans) add(o *op, err error) {
 	if coded, _ := err.(resp.Error); coded == errBehind { //nolint:errorlint // never wrapped
 		// These lengthen no ban, or a client that always has a write under way would never be served again.
 		keys = slices.DeleteFunc(keys, bs.covers)
-	} else if coded == errStale && bs.counts[staleKey] > 0 {
+	} else if coded == errResent || (coded == errStale && bs.counts[staleKey] > 0) {
 		keys = nil
 	}
 	if len(bs.counts)+len(keys) > maxBannedTags && o.hash != anyTag {
@@ -162,6 +164,11 @@ func (p *pipeline) spreadBans() {
 // addStale refuses the writes that have waited in the socket for longer than their hold.
 func (bs *bans) addStale() {
 	bs.due = append(bs.due, bs.open([]uint64{staleKey}))
+}
+
+// addResent refuses the writes of a pipeline that is sent again.
+func (bs *bans) addResent() {
+	bs.due = append(bs.due, bs.open([]uint64{resentKey}))
 }
 
 // awaitsRest reports whether the output, which has the reply to a failed write, should wait on for the end of its pipeline. A blind

@@ -164,11 +164,9 @@ func (b *blocker) send(args command.Args, ifNil func()) {
 		}
 		return isNil(reply)
 	}, ifNil)
-	// A call on one tag gets to its leader before the line's next watch. Any other may not, until it is answered.
+	// A call on one tag gets to its leader before the line's next watch or try. Any other may not, until it is answered.
 	if b.pipe.send(); o.others == nil && b.pipe.inFlight > 0 {
 		b.shared.lines.Leave(&b.seat)
-	} else {
-		b.shared.lines.Sent(&b.seat)
 	}
 }
 

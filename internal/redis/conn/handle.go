@@ -161,6 +161,9 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 
 // submit is enqueue for an op that has yet to get its body.
 func (c *session) submit(o op, args command.Args, then func()) {
+	if v := &c.pipe.volley; o.write && !v.exposed {
+		v.exposed = !c.blocking && !c.persists() && !command.HasToken(args)
+	}
 	o.patient = !o.write
 	args = c.tx.db.In(c.insure(&o, args))
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)

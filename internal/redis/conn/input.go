@@ -49,6 +49,8 @@ type input struct {
 	// came is how the reader's latest input did.
 	came Arrival
 	flow flow
+	// opens means that the reader's next input begins a volley.
+	opens bool
 	// streaming means that a read has filled its buffer since the commands were last sent.
 	streaming bool
 
@@ -105,8 +107,8 @@ func (c *Conn) Receive(n int, a Arrival) {
 	if stoodStill && p.shared.isStale(p.host.Traffic().Quiet, p.now) {
 		p.bans.addStale()
 	}
-	if p.watchForCalm(); p.ops.Len() == 0 && !in.stalled && !in.pending() {
-		p.company = 0
+	if p.watchForCalm(); p.caughtUp() {
+		p.company, in.opens = 0, c.session.trusted
 	}
 	if ahead == nil {
 		midway := in.reader.Midway()
@@ -143,6 +145,10 @@ func (c *Conn) noteInput(n int, a Arrival, midway bool) {
 	in := &c.in
 	if in.flow.arrive(a, n, midway) && !c.session.tx.open {
 		c.pipe.at = a.From
+	}
+	if in.opens {
+		in.opens = false
+		c.session.beginVolley(in.reader.Latest(n))
 	}
 	in.came, in.streaming = a, in.streaming || in.reader.Full()
 }

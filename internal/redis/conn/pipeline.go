@@ -139,6 +139,7 @@ type pipeline struct {
 	stream   *txn.Stream
 	fence    *fence
 	haste    haste
+	volley   volley
 	// company counts the commands for the shards since input last found none unanswered. followed means that more input waits.
 	company  int
 	followed bool
@@ -372,6 +373,9 @@ func (p *pipeline) end() { p.ended = true }
 func (p *pipeline) refuses(o *op) bool { return p.left || (p.hungUp && o.write) }
 
 func (p *pipeline) hangUp() {
+	if !p.hungUp {
+		p.leaveVolley()
+	}
 	if p.batched && p.queue.write && !p.hungUp {
 		p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
 		p.giveUpAt = p.now + batchGrace

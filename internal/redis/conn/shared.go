@@ -70,9 +70,10 @@ type Shared struct {
 	longestWait time.Duration // of a lone read
 	coordinator *txn.Coordinator
 	// scripts maps a SHA-1 to its script. A shard is always sent the source, so a script runs wherever its keys are.
-	scripts  *script.Cache[[]byte]
-	confined *script.Cache[[]byte] // see confine
-	fences   fences
+	scripts   *script.Cache[[]byte]
+	confined  *script.Cache[[]byte] // see confine
+	fences    fences
+	abandoned abandoned
 	// joins stand for the subscriptions that are being made, at their exchanges.
 	joins   fences
 	uses    uses

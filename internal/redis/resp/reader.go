@@ -135,6 +135,9 @@ func (r *Reader) Filled(n int) {
 	r.flooded = len(r.buf) == cap(r.buf) || (r.flooded && n > BufferBytes/8)
 }
 
+// Latest returns the bytes that Filled has just taken in.
+func (r *Reader) Latest(n int) []byte { return r.buf[len(r.buf)-n:] }
+
 // Next returns the next command, or nil if it needs more input. After any error but
 // ErrTooLarge, the stream is beyond repair.
 func (r *Reader) Next() ([][]byte, error) {

@@ -58,7 +58,7 @@ type line struct {
 	takes int
 	// coming counts those that it has called, and whose commands have yet to get to the leader. It has a watch unless there are any.
 	coming int
-	// things are left of those that the last watch found. Nobody is called for them until the seat that has the turn has sent its command.
+	// things are left of those that the last watch found. Nobody is called for them until the seat that has the turn has left.
 	things int
 	turn   *Seat
 	// promised means that the leader keeps things for it until its next watch.
@@ -185,25 +185,18 @@ func seatAt(e *list.Element) *Seat {
 
 // Leave takes a seat out of its lines, if it is in any. One that was called must not leave before
 // its command is on its way to the leader, or another would be called for the same thing.
-func (ls *Lines) Leave(s *Seat) { wake(ls.endTurn(s, true)) }
+func (ls *Lines) Leave(s *Seat) { wake(ls.endTurn(s)) }
 
-// Sent lets the next seat be called, if this one has the turn.
-func (ls *Lines) Sent(s *Seat) { wake(ls.endTurn(s, false)) }
-
-func (ls *Lines) endTurn(s *Seat, leaves bool) (called []*Seat) {
+func (ls *Lines) endTurn(s *Seat) (called []*Seat) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	ls.unseat(s)
-	l := s.caller.Load()
+	l := s.caller.Swap(nil)
 	if l == nil {
 		return nil
 	}
-	if l.turn == s {
+	if l.coming--; l.turn == s {
 		l.turn = nil
-	}
-	if leaves {
-		s.caller.Store(nil)
-		l.coming--
 	}
 	return ls.callNext(l)
 }

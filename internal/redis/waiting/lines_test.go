@@ -14,12 +14,15 @@ func TestNoWaiterIsCalledThatCouldTakeAnEarlierOnesShare(t *testing.T) {
 		ls.Sit(seats[len(seats)-1])
 	}
 	ls.call(ls.lines["jobs"], 3)
-	ls.Sent(seats[0])
-	if ls.Sent(seats[1]); !seats[0].Called() || !seats[1].Called() || seats[2].Called() {
+	for i, s := range seats[:2] {
+		if !s.Called() || seats[i+1].Called() {
+			t.Fatalf("waiter %d has no turn of its own", i)
+		}
+		ls.Leave(s)
+	}
+	if seats[2].Called() {
 		t.Fatal("others than the first two were called for three jobs")
 	}
-	ls.Leave(seats[0])
-	ls.Leave(seats[1])
 	if ls.call(ls.lines["jobs"], 1); !seats[2].Called() {
 		t.Error("the last was not called for the rest")
 	}

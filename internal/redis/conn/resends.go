@@ -1,0 +1,97 @@
+package conn
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// No client says what its timeout is, so a pipeline may outlast it. Several libraries then close the connection, and send it all again.
+// So a gateway remembers how a pipeline began whose client has left it after its hold. The next that begins with the same bytes does
+// not run, and its writes get UNKNOWN. That is true of a resend, and of another caller's too.
+
+const (
+	// openingBytes of a pipeline come in its first packet.
+	openingBytes = 1 << 10
+	// resendTime outlasts the pause of a library that sends again.
+	resendTime = 2 * time.Second
+	// mostAbandoned bounds those that are remembered.
+	mostAbandoned = 1 << 12
+)
+
+// opening tells one pipeline from most others.
+type opening struct {
+	user   string
+	db     command.DB
+	bytes  int
+	digest uint64
+}
+
+// volley is what a client has sent since it last had all its replies.
+type volley struct {
+	opening
+	began time.Duration
+	// exposed means that one of its writes would apply again.
+	exposed bool
+}
+
+// abandoned are the volleys that may be sent again. It is safe for concurrent use.
+type abandoned struct {
+	// until is when the last is forgotten.
+	until atomic.Int64
+	mu    sync.Mutex
+	left  []leftVolley
+}
+
+type leftVolley struct {
+	opening
+	at time.Duration
+}
+
+func (a *abandoned) add(o opening, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.left) > 0 && (len(a.left) >= mostAbandoned || now-a.left[0].at >= resendTime) {
+		a.left = a.left[1:]
+	}
+	a.left = append(a.left, leftVolley{o, now})
+	a.until.Store(int64(now + resendTime))
+}
+
+// take reports whether a volley with some opening was left just now, and forgets that one.
+func (a *abandoned) take(o opening, now time.Duration) bool {
+	if int64(now) >= a.until.Load() {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := slices.IndexFunc(a.left, func(v leftVolley) bool { return v.opening == o && now-v.at < resendTime })
+	if i >= 0 {
+		a.left = slices.Delete(a.left, i, i+1)
+	}
+	return i >= 0
+}
+
+// beginVolley takes the first input of one.
+func (c *session) beginVolley(input []byte) {
+	p, first := c.pipe, input[:min(len(input), openingBytes)]
+	p.volley = volley{opening: opening{c.login.user.Name, c.tx.db, len(first), xxhash.Sum64(first)}, began: p.now}
+	if c.shared.abandoned.take(p.volley.opening, p.now) {
+		p.bans.addResent()
+	}
+}
+
+// leaveVolley is for when the client has closed. A lone command is answered within its hold, or waits because its client wants that.
+func (p *pipeline) leaveVolley() {
+	if v := &p.volley; v.exposed && p.company > 1 && p.now-v.began > p.shared.WriteHold && !p.caughtUp() {
+		p.shared.abandoned.add(v.opening, p.now)
+	}
+}
+
+// caughtUp reports whether all input so far is answered.
+func (p *pipeline) caughtUp() bool { return p.ops.Len() == 0 && !p.in.stalled && !p.in.pending() }

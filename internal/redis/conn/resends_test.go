@@ -1,0 +1,71 @@
+package conn
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// abandon sends a pipeline that is served for longer than the 3 s after which its client closes.
+func (w *world) abandon(pipeline []string) {
+	s := w.dial()
+	s.send(pipeline...)
+	if w.run(3 * time.Second); len(s.replies) == 0 || len(s.replies) == len(pipeline) {
+		w.t.Fatalf("it got %d replies", len(s.replies))
+	}
+	s.close()
+	w.run(10 * ms)
+}
+
+func slowly(command string, times int) []string {
+	return slices.Repeat(append(slices.Repeat([]string{command}, times), "blpop none 0.1"), 40)
+}
+
+func TestAPipelineThatOutlastsItsClientDoesNotRunAgain(t *testing.T) {
+	for _, times := range []int{1, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			w, pipeline := newWorld(t, 1, Options{}), slowly("incr n", times)
+			w.abandon(pipeline)
+			other := w.dial()
+			applied, _ := strconv.Atoi(other.ask("incr n"))
+			again := w.dial()
+			again.ask(pipeline...)
+			for i, reply := range again.replies {
+				if pipeline[i] == "incr n" && !strings.HasPrefix(string(reply.Text), unknown) {
+					t.Fatalf("command %d got %s", i, reply)
+				}
+			}
+			again.ask(pipeline...) // as its application may decide
+			if got, want := other.ask("incrby n 0"), strconv.Itoa(applied+40*times); got != want {
+				t.Errorf("the count is %s, not %s", got, want)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAnAbandonedPipelineRunsAgainWithTokensOrAfterAWhile(t *testing.T) {
+	for command, pause := range map[string]time.Duration{"once t incr n": 0, "incr n": 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			w, pipeline := newWorld(t, 1, Options{}), slowly(command, 1)
+			w.abandon(pipeline)
+			if w.run(pause); w.dial().ask(pipeline...) != "nil" {
+				t.Errorf("%q was refused", command)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAClientThatLeavesALongWaitMayBeginItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, pipeline := newWorld(t, 1, Options{}), []string{"ping", "blpop none 4"}
+		if w.abandon(pipeline); w.dial().ask(pipeline...) != "nil" {
+			t.Error("it was refused")
+		}
+		w.finish()
+	})
+}
