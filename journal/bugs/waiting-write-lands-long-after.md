@@ -13,6 +13,6 @@
 **What that left.** A second model tester paused the gateway's machine, and 19 of 20 values were lost. A gateway that stands still sends no keep-alives, and a worker's write was let wait on so that Celery would outlast such a pause.
 Afterwards a client that waits looks the same as one whose close was lost. So such input is refused as any other's is, and a connection whose commands were waiting is closed.
 
-**Cost.** A pause of the gateway itself, of about 3 s, ends Celery's and RQ's workers, as in 0.8. A worker that is cut off from its gateway for 3 s during an outage loses its connection. A proxy in between answers for its clients.
+**Cost.** A pause of the gateway itself, of about 3 s, ended Celery's and RQ's workers, as in 0.8, until [such writes waited for the close](workers-quit-at-a-paused-gateway.md). A worker that is cut off from its gateway for 3 s during an outage loses its connection. A proxy in between answers for its clients.
 
-**Test.** `TestASoundedClientIsHeardOrLost`, `TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff`, `TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway`; `test/faults/waiting_write_lands_long_after.py`, `paused_gateway_lands_old_writes.py`.
+**Test.** `TestASoundedClientIsHeardOrLost`, `TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff`, `TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway`; `test/faults/waiting_write_lands_long_after.py`, `paused_gateway_lands_old_writes.py`.

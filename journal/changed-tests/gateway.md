@@ -12,3 +12,5 @@
 | Nine tests of `blind_linux_test.go`, which reached into a session whose reader was never started | `redis/conn/blind_test.go` | The same stories and assertions, on a model socket and exact time. The flush is a case of the test of waiting for room, and the backlog that holds writes back is part of the test of a client's sign. Its two tests from outside moved unchanged to `longpipeline_linux_test.go` |
 | Three tests of `flow`, `TestABannedConnectionsPausesSurviveReadingAhead`, and the check that every command has a handler | The same, in `redis/conn` | They moved with their code. The one on full packets is given its arrivals, and `TestAGapAfterFullPacketsIsTheNetworks` now checks that the meter makes those |
 | `TestSlowlog` slept between two entries | It does not | The log no longer drops the second |
+| `TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway` | `TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway` | Only the name changed. A live client's write now lands later, which a new test checks along with lost closes |
+| `paused_gateway_lands_old_writes.py` read its keys after 8 s | `AFTER` can make that longer | The default is the same |

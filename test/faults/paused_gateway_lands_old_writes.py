@@ -4,7 +4,7 @@ its process is stopped, and 0.2 s later its network. A client gives up after 3 s
 SET key new through another gateway. Then the machine goes on.
 
 Right: every key stays new. An unanswered write can overwrite a later one only for about 3 s.
-Control: the connections use no key of RQ's."""
+Control: the connections use no key of RQ's. AFTER=80 reads the keys only once the gateway has stopped waiting for lost closes."""
 from market import *
 
 CLIENTS, PAUSE = 20, int(E("PAUSE", 20))
@@ -43,7 +43,7 @@ def story():
     time.sleep(max(began + PAUSE - time.monotonic(), 0))
     firewall("delete table ip cut")
     market.wake("g0")
-    time.sleep(8)
+    time.sleep(int(E("AFTER", 8)))
     undone = [key for key in clients if other.insist("GET", key) == b"old"]
     finding = f"{len(undone)} of {len(clients)} confirmed writes were overwritten by writes that had been sent {PAUSE} s earlier"
     expect(not undone, finding)

@@ -44,7 +44,20 @@ func TestWorkerMutants(t *testing.T) {
 
 func TestPausedGatewayMutant(t *testing.T) {
 	t.Parallel()
-	catcher{"redis/conn", "^TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway$", "before the pause: true"}.catch(t, edit{"redis/conn/workers.go", "now-p.now > longestSilence", "false"})
+	catcher{"redis/conn", "^TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway$", "before the pause: true"}.catch(t, edit{"redis/conn/pauses.go", "now-p.now > longestSilence", "false"})
+}
+
+func TestLostCloseMutants(t *testing.T) {
+	t.Parallel()
+	for name, e := range map[string]edit{
+		"a close that is awaited only once":      {"redis/conn/pauses.go", "p.resentBy(2)", "p.resentBy(1)"},
+		"a pause that forgets the one before it": {"redis/conn/pauses.go", "began < p.began", "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			catcher{"redis/conn", "^TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed$", "2 writes landed"}.catch(t, e)
+		})
+	}
 }
 
 func TestRoamingMutant(t *testing.T) {

@@ -88,15 +88,15 @@ func (bs *bans) covers(tag uint64) bool {
 	return tag == anyTag || bs.counts[anyTag]+bs.counts[tag]+bs.counts[bs.shardKey(tag)] > 0
 }
 
-// refusal returns why a command at a place in the input may not write some tags, or nil.
-func (bs *bans) refusal(at, first uint64, others []uint64) error {
+// refusal returns why a command at a place in the input may not write its tags, or nil.
+func (bs *bans) refusal(at uint64, o *op) error {
 	switch bs.expire(at); {
 	case len(bs.counts) == 0:
 	case bs.counts[resentKey] > 0:
 		return errResent
-	case bs.counts[staleKey] > 0:
+	case bs.counts[staleKey] > 0 && !o.persists:
 		return errStale
-	case bs.covers(first) || slices.ContainsFunc(others, bs.covers):
+	case bs.covers(o.hash) || slices.ContainsFunc(o.others, bs.covers):
 		return errBehind
 	}
 	return nil
@@ -104,7 +104,7 @@ func (bs *bans) refusal(at, first uint64, others []uint64) error {
 
 // refuse answers a command with the gateway's own error, and if it is a write, bans its tags.
 func (p *pipeline) refuse(o *op, err error) {
-	if o.job != nil { // which its session reports
+	if o.closes = p.retries.closesFor(o); o.job != nil { // which its session reports
 		o.job.err = err
 		p.answer(o, []byte{})
 		return

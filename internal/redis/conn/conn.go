@@ -109,10 +109,8 @@ func (c *Conn) Close() {
 // Advance begins a turn.
 func (c *Conn) Advance() {
 	now := c.pipe.shared.Mono()
-	lost := c.pipe.retries.stoodStill(now)
-	if c.pipe.now = now; lost {
-		c.dismiss()
-	}
+	c.pipe.retries.notePause(now)
+	c.pipe.now = now
 }
 
 // dismiss gives up all commands, and has the socket closed.

@@ -104,8 +104,12 @@ func (c *Conn) Receive(n int, a Arrival) {
 	if in.ahead, in.lentAt, p.sight.checked = nil, 0, a.At; in.over {
 		return
 	}
-	if stoodStill && p.shared.isStale(p.host.Traffic().Quiet, p.now) {
-		p.bans.addStale()
+	if stoodStill || p.retries.pause.hidesClose(p.now) {
+		if age := p.host.Traffic().Quiet; stoodStill && p.shared.isStale(age, p.now) {
+			p.noteStale(age)
+		} else {
+			p.retries.pause.noteInput(p.now-age, p.caughtUp())
+		}
 	}
 	if p.watchForCalm(); p.caughtUp() {
 		p.company, in.opens = 0, c.session.trusted

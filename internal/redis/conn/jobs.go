@@ -56,7 +56,7 @@ func (p *pipeline) startJob(o *op) {
 			if err != nil && p.withholds(l, err) {
 				return
 			}
-			j.reply, j.err = reply, err
+			j.reply, j.err, o.closes = reply, err, err != nil && p.retries.closesFor(o)
 			p.answer(o, []byte{})
 			p.endCall(l)
 		})

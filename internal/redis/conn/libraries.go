@@ -20,17 +20,21 @@ type library struct {
 	sent func(spec *command.Spec, args, names command.Args) bool
 	// shares means that an application may use the same connection at the same time, so only those commands persist.
 	shares bool
+	// reconnects means that it goes on after any lost connection, and sends no job again.
+	reconnects bool
 }
 
 var libraries = []library{
 	{drivers: []string{"redis-py"}, sent: byCelery},
+	{drivers: []string{"redis-py"}, sent: byCeleryWorker, reconnects: true},
 	{drivers: []string{"redis-py"}, sent: byRQ},
 	{drivers: []string{"", "redis-rb", "redis-client"}, sent: bySidekiq},
 	{drivers: []string{"node-redis", "ioredis"}, sent: bySocketIO, shares: true},
 }
 
 var (
-	celeryMarks        = command.Words("_kombu.", "unacked_index", "unacked_mutex", "celery-task", ".celeryev/", "\x06\x16")
+	celeryMarks        = command.Words("_kombu.", "celery-task", "\x06\x16")
+	celeryWorkerMarks  = command.Words("unacked_index", "unacked_mutex", ".celeryev/")
 	rqKeys             = command.Words("rq:")
 	sidekiqQueues      = command.Words("queue:")
 	sidekiqFailed      = command.Words("retry", "dead")
@@ -55,6 +59,10 @@ func (c *session) recallOf(t command.Topic) []byte {
 		return nil
 	}
 	return command.Body(c.tx.db.In(get))
+}
+
+func byCeleryWorker(spec *command.Spec, args, names command.Args) bool {
+	return anyWith(names, bytes.Contains, celeryWorkerMarks) || (spec.Name == "brpop" && byCelery(spec, args, names))
 }
 
 func byRQ(_ *command.Spec, _, names command.Args) bool {
@@ -93,7 +101,7 @@ var unnamedLibraries = librariesOn("")
 
 // recognize notes whether the command in hand is such a library's.
 func (c *session) recognize(spec *command.Spec, args command.Args) {
-	if c.worker = c.wholly; c.wholly || len(c.libraries) == 0 {
+	if c.worker = c.wholly; len(c.libraries) == 0 {
 		return
 	}
 	names, step := spec.KeysIn(args)
@@ -103,8 +111,9 @@ func (c *session) recognize(spec *command.Spec, args command.Args) {
 		names = names[:1]
 	}
 	for _, l := range c.libraries {
-		if l.sent(spec, args, names) {
+		if (!c.wholly || l.reconnects) && l.sent(spec, args, names) {
 			c.worker, c.wholly = true, !l.shares
+			c.pipe.retries.reconnects = c.pipe.retries.reconnects || l.reconnects
 		}
 	}
 }

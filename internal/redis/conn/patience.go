@@ -146,7 +146,7 @@ func (p *pipeline) keepVigil() {
 	case !v.resting || p.now < orNever(v.tryAt):
 	case v.seat != nil:
 		p.pingShard()
-	case l.ops[0].persists && p.host.Traffic().Unheard > heardWithin:
+	case l.ops[0].persists && (p.retries.distrusts(l.ops[0]) || p.host.Traffic().Unheard > heardWithin):
 		v.tryAt = p.now + heardWithin/5
 	default:
 		v.resting, l.sent = false, 0

@@ -59,6 +59,8 @@ type op struct {
 	// endsCall means that its token may fail it, so that nothing behind it may run before that is known.
 	endsCall bool
 	doubt    *doubt
+	// closes means that the connection ends in place of its reply.
+	closes bool
 	// job, if not nil, is in place of a body.
 	job *job
 	// command is the Number of its command.Spec.
@@ -129,7 +131,7 @@ type pipeline struct {
 	hungUp, left bool
 	// over means that calls in flight are given up too, even reads.
 	over bool
-	// failsAt is when a stopping gateway makes it so, or zero.
+	// failsAt is when a stopping gateway or an op that closes makes it so, or zero.
 	failsAt time.Duration
 	// outside are the calls that a job has in flight.
 	outside []*router.Call
@@ -147,6 +149,8 @@ type pipeline struct {
 	retries  retrier
 	// ended means that no more replies will come, and broken that none can be written.
 	ended, broken bool
+	// muted means that an op which closes has had its turn, so that nothing is added to the output.
+	muted bool
 
 	// A lean connection keeps little for reuse. Deepest is the most ops that it has had since slim.
 	lean    bool
@@ -256,7 +260,7 @@ func (p *pipeline) add(o op) {
 	p.ops.PushBack(queued)
 	p.deepest = max(p.deepest, p.ops.Len())
 	if o.write && o.refusal == nil {
-		o.refusal = p.bans.refusal(p.at, o.hash, o.others)
+		o.refusal = p.bans.refusal(p.at, &o)
 	}
 	switch {
 	case o.reply != nil:
@@ -302,9 +306,13 @@ func (p *pipeline) advance() {
 		if o.ban != nil {
 			p.bans.due = append(p.bans.due, o.ban)
 		}
-		if len(p.out) == 0 && len(o.reply) > command.PrefixReplyBytes {
+		switch {
+		case p.muted:
+		case o.closes:
+			p.muted, p.failsAt = true, p.now
+		case len(p.out) == 0 && len(o.reply) > command.PrefixReplyBytes:
 			p.out = o.reply[:len(o.reply):len(o.reply)] // too large for wrote to keep, so never written to
-		} else {
+		default:
 			p.out = append(p.out, o.reply...)
 		}
 		if reply := p.out[start:]; len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure {
@@ -339,8 +347,10 @@ func (p *pipeline) observe(o *op) {
 
 // push writes a message that answers no command.
 func (p *pipeline) push(message []byte) {
-	p.out = append(p.out, message...)
-	p.charge(len(message))
+	if !p.muted {
+		p.out = append(p.out, message...)
+		p.charge(len(message))
+	}
 }
 
 func (p *pipeline) hasOutput() bool {

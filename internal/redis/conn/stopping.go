@@ -50,7 +50,9 @@ func (c *Conn) Stop() {
 
 // stopsAt returns when no more input is read. A library that reconnects by itself would send the rest of a transaction without its WATCH or MULTI.
 func (c *Conn) stopsAt() time.Duration {
-	if tx := &c.session.tx; c.stopAt != 0 && (tx.open || tx.doomed || len(tx.tokens) > 0) {
+	if c.pipe.muted {
+		return c.pipe.now
+	} else if tx := &c.session.tx; c.stopAt != 0 && (tx.open || tx.doomed || len(tx.tokens) > 0) {
 		return time.Duration(c.pipe.shared.failsAt.Load())
 	}
 	return orNever(c.stopAt)
@@ -58,7 +60,7 @@ func (c *Conn) stopsAt() time.Duration {
 
 func (c *Conn) stops() bool { return c.pipe.now >= c.stopsAt() }
 
-// failAll gives up reads as well as writes, and lets no further call start. Their errors are still written.
+// failAll gives up reads as well as writes, and lets no further call start. Their errors are still written, up to a worker's first.
 func (p *pipeline) failAll() {
 	p.left, p.over, p.failsAt = true, true, 0
 	if p.hangUp(); p.batched {

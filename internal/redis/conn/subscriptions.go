@@ -142,7 +142,7 @@ func (c *session) awaitShards(ready func() bool, then func()) {
 		if p, m := c.pipe, &c.mailbox; p.now-since >= min(stallTime, c.shared.WriteHold) {
 			if m.stalled, m.stalledUntil = min(m.stalled+p.now-since, p.now-c.came), p.now; m.stalled > c.shared.WriteHold {
 				c.began = p.now
-				p.bans.addStale()
+				p.noteStale(m.stalled)
 			} else {
 				p.haste.stall = p.now
 			}

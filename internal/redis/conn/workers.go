@@ -22,7 +22,7 @@ const (
 	workerTokenLife, doubtfulFor = 2 * time.Minute, time.Minute
 	// A try begins only if the client's machine was heard within heardWithin, so none lands long after its connection was lost unseen.
 	heardWithin = 500 * time.Millisecond
-	// A client counts as gone after longestSilence, and so it does if the gateway has stood still for that long.
+	// A client counts as gone after longestSilence. It may be if the gateway has stood still for that long: see pauses.go.
 	longestSilence, watchEvery = 3 * time.Second, 500 * time.Millisecond
 )
 
@@ -51,6 +51,9 @@ type retrier struct {
 	*pipeline
 	// stopSounding is from Host.Sound, or nil.
 	stopSounding func()
+	pause        pause
+	// reconnects is its library's.
+	reconnects bool
 }
 
 // dropsToken takes an op's token away if its reply may be due to that alone, and reports whether it is to be sent again.
@@ -138,18 +141,25 @@ func (p *retrier) wake() time.Duration {
 	return Never
 }
 
-// stoodStill reports, at the start of a turn, whether a silence of the client could have passed unseen.
-func (p *retrier) stoodStill(now time.Duration) bool {
-	return now-p.now > longestSilence && p.watching()
-}
+// distrusts reports whether an op must wait for a close that a pause may have hidden.
+func (p *retrier) distrusts(o *op) bool { return o.write && p.pause.hidesClose(p.now) }
 
-// detains begins a vigil in place of a try, if the queue's first command is in doubt and its token may be forgotten. That ends as UNKNOWN.
+// detains begins a vigil in place of a try, if the queue's first command is distrusted, or is in doubt and its token may be forgotten. The latter ends as UNKNOWN.
 func (p *retrier) detains(l *lane) bool {
-	if l.ops[0].doubt == nil || p.timeToWait() > 0 {
+	o := l.ops[0]
+	if !p.distrusts(o) && (o.doubt == nil || p.timeToWait() > 0) {
 		return false
 	}
 	l.sent, l.sentAt, p.vigil = 1, p.now, &vigil{failure: errStale, failedAt: p.now, lane: l, resting: true, tryAt: p.now}
+	if o.stalls != nil {
+		o.stalls()
+	}
 	return true
+}
+
+// closesFor reports whether an op's failure is to be told by closing the connection, which leaves it unknown. Workers outlast that, unlike an error.
+func (p *retrier) closesFor(o *op) bool {
+	return o.persists && (p.shared.failsAt.Load() != 0 || (o.doubt != nil && p.reconnects))
 }
 
 // sound is for the start of a command's wait. A close can be lost in a cut, and the closed socket answers again before that is resent.

@@ -132,7 +132,7 @@ func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
 }
 
 // Nobody has sounded its client meanwhile, whose close may have been lost.
-func TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway(t *testing.T) {
+func TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway(t *testing.T) {
 	for i, pause := range []time.Duration{4 * time.Second, 4 * time.Second, 20 * time.Second, 20 * time.Second} {
 		read := i%2 == 1
 		synctest.Test(t, func(t *testing.T) {
@@ -151,6 +151,111 @@ func TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway(t *testing.T) {
 			w.finish()
 		})
 	}
+}
+
+// A close that was lost in a pause comes again after at most as long, and if that is lost, after twice that.
+func TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed(t *testing.T) {
+	const pause, never = 10 * time.Second, time.Hour
+	for _, c := range []struct {
+		pauses  int
+		closeIn time.Duration
+	}{{1, never}, {3, never}, {1, pause}, {1, 3 * pause}, {3, 4 * pause}} {
+		for _, read := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				s := w.dialAs("redis-py")
+				s.pauseReader(!read)
+				w.refusals, s.replies = 1, nil
+				s.send("incr rq:n", "get rq:n", "incr other")
+				w.run(100 * ms)
+				for range c.pauses {
+					time.Sleep(pause)
+					w.refusals = 0
+					s.pauseReader(false)
+					w.run(time.Second / 2)
+				}
+				w.after(c.closeIn, func() { s.close(); w.look() })
+				w.run(3 * time.Minute)
+				got, landed := fmt.Sprint(s.replies), w.dial().ask("exists rq:n other")
+				if (c.closeIn == never && got != `[1 $"1" 1]`) || (c.closeIn != never && landed != "0") {
+					t.Errorf("%+v, read before the pause: %t: it got %s, and %s writes landed", c, read, got, landed)
+				}
+				w.finish()
+			})
+		}
+	}
+}
+
+func TestAWorkersWriteThatIsSentAfterAPauseDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dialAs("redis-py")
+		s.pauseReader(true)
+		s.send("get rq:n")
+		time.Sleep(10 * time.Second)
+		s.pauseReader(false)
+		w.run(200 * ms)
+		if began := w.Mono(); s.ask("incr rq:n") != "1" || w.Mono()-began > 200*ms {
+			t.Errorf("it got %s after %v", s.replies, w.Mono()-began)
+		}
+		w.finish()
+	})
+}
+
+func TestAStoppingGatewayGivesAWorkerItsRepliesAndThenACloseButNoError(t *testing.T) {
+	for _, waiting := range [][]string{{"incr rq:n"}, {"get rq:n"}, {"watch rq:n"}, {"incr rq:n", "ping", "incr a", "incr b"}} {
+		for seed := range uint64(4) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, seed, Options{})
+				s := w.dialAs("redis-py")
+				w.stall(time.Minute)
+				s.replies = nil
+				s.send(append([]string{"ping"}, waiting...)...)
+				w.run(time.Second)
+				w.shared.Stop()
+				s.turn(s.conn.Stop)
+				if w.run(DrainLimit); len(s.replies) != 1 || !s.done {
+					t.Errorf("%q got %s, and was closed: %t", waiting, s.replies, s.done)
+				}
+				w.finish()
+			})
+		}
+	}
+}
+
+// longDoubt has a worker send a write whose tries end as UNKNOWN, without effect, for longer than a token lives.
+func longDoubt(t *testing.T, write string, check func(*socket)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
+			if w.Mono() < workerTokenLife+time.Minute {
+				return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+			}
+			return apply()
+		}
+		s := w.dialAs("redis-py")
+		s.replies = nil
+		s.send(write)
+		w.run(workerTokenLife + 2*time.Minute)
+		check(s)
+		w.finish()
+	})
+}
+
+func TestCelerysWorkerGetsACloseForAWriteThatStaysInDoubt(t *testing.T) {
+	longDoubt(t, "zadd unacked_index 1 tag", func(s *socket) {
+		if len(s.replies) > 0 || !s.done {
+			t.Errorf("it got %s, and was closed: %t", s.replies, s.done)
+		}
+	})
+}
+
+func TestOpenBugAWorkersWriteInDoubtDoesNotOutlastALongStall(t *testing.T) {
+	var got string
+	if longDoubt(t, "incr rq:n", func(s *socket) { got = fmt.Sprint(s.replies) }); strings.Contains(got, "UNKNOWN") {
+		t.Skipf("it got %s", got)
+	}
+	t.Errorf("it got %s: if that is right, make this a plain test", got)
 }
 
 func TestAWorkersTokenFailsNothingWithinAPipeline(t *testing.T) {

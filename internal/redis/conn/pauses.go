@@ -1,0 +1,61 @@
+package conn
+
+import "time"
+
+// A gateway that stands still sounds no client, and its machine may lose a close. Afterwards a client that waits looks like one that has
+// gone on elsewhere. Others' writes are then refused. A worker's wait, and their client is sounded, until its kernel would have sent the close again.
+// Since that doubles its waits, it does so within the length of the pause, and once more within three times that.
+
+// A kernel's first wait before it sends again is under firstResend, and none is over longestResend.
+const firstResend, longestResend = time.Second, 2 * time.Minute
+
+// pause is the last time in which a close could have been lost.
+type pause struct {
+	began, ended time.Duration
+	// trustAt is when that would have shown.
+	trustAt time.Duration
+}
+
+// resentBy returns when a close has come again, so many times.
+func (p *pause) resentBy(times int) time.Duration {
+	at := p.ended
+	for range times {
+		at += min(at-p.began+firstResend, longestResend)
+	}
+	return at
+}
+
+// note takes in another. One that may have swallowed what was resent for the last continues that.
+func (p *pause) note(began, now time.Duration) {
+	if began >= min(p.trustAt, p.resentBy(1)) || began < p.began {
+		p.began = began
+	}
+	p.ended = now
+	p.trustAt = max(p.trustAt, p.resentBy(2))
+}
+
+func (p *pause) hidesClose(now time.Duration) bool { return now < p.trustAt }
+
+// noteInput takes in when input last reached the socket. If that was since the pause, a close is right behind it. Idle means that nothing older waits.
+func (p *pause) noteInput(at time.Duration, idle bool) {
+	switch {
+	case at <= p.ended-firstResend: // the kernel's times are coarse
+	case idle:
+		p.trustAt = 0
+	default:
+		p.trustAt = min(p.trustAt, at+longestSilence)
+	}
+}
+
+// noteStale takes in that the input so far has waited for some time, which is longer than its hold.
+func (p *pipeline) noteStale(age time.Duration) {
+	p.bans.addStale()
+	p.retries.pause.note(p.now-age, p.now)
+}
+
+// notePause is for the start of a turn.
+func (p *retrier) notePause(now time.Duration) {
+	if now-p.now > longestSilence && p.watching() {
+		p.pause.note(p.now, now)
+	}
+}
