@@ -22,6 +22,8 @@ That saved every leaderless shard, but with leaders it lost more: 177 and 69 at 
 **Third fix.** After a quarter of its notice a node compares the shards that leaders have reached with those that are left (`replica/backlog.go`). If they will not finish, its offers say so.
 A machine takes those behind the leaders' copies, if it has lately had a moment without any. No shard was lost then from 40 kB/s up, and from 80 up all still moved by their leaders.
 
+At first that time ran from the notice. Replacements that came 10 s late then made 105 of 200 shards stop their writes needlessly. It now begins again whenever the machines that stay have doubled (`TestLeadersGetTheFirstUseOfLateReplacements`).
+
 **Their cost.** Where leaders would only just have finished, some shards may now refuse writes early, or need `recover`. On a slow link an order is kept for up to 9 s longer.
 
 **What is left.** With leaders, 6 of 400 shards are lost at 25 kB/s and 27 at 20. Their own messages are not paced. The simulation's links do not carry the snapshots.

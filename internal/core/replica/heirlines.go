@@ -17,7 +17,8 @@ const orderBatch = 32
 
 // heirLine has the orders that wait for one machine.
 type heirLine struct {
-	to cluster.NodeID
+	to     cluster.NodeID
+	opened time.Duration
 	// firsts are for copies that the machine may not have queued yet, of shards that have no other. They go before the rest.
 	firsts, rest []*reminder
 	// sent is when the batch left that is still unread, or zero. Trip is how long the last took, and next when another may go.
@@ -26,10 +27,10 @@ type heirLine struct {
 
 type heirLines []*heirLine
 
-func (lines *heirLines) add(r *reminder) {
+func (lines *heirLines) add(r *reminder, now time.Duration) {
 	i := slices.IndexFunc(*lines, func(l *heirLine) bool { return l.to == r.to })
 	if i < 0 {
-		i, *lines = len(*lines), append(*lines, &heirLine{to: r.to})
+		i, *lines = len(*lines), append(*lines, &heirLine{to: r.to, opened: now})
 	}
 	l, queued := (*lines)[i], r.first != 0 && (!r.order.Led || r.last-r.first >= move.OfferTime)
 	if r.lined = true; r.order.Urgency.Safe == 0 && !queued {
@@ -75,7 +76,7 @@ func (l *heirLine) sendBatch(h *Host) {
 			if order.Every = round + move.OrderInterval; !order.Led {
 				order.Every += reminderGap(h)
 			}
-			order.Late = order.Led && h.backlog.late
+			order.Late = order.Led && h.backlog.late && h.now-l.opened >= move.OfferTime // leaders have the first use of a new machine
 			h.Out.Control(p.Contact(), &order)
 			next.note(h.now)
 			room--

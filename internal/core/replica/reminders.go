@@ -66,7 +66,7 @@ func (list *reminders) send(h *Host, to *roster.Peer, order *wire.Fetch) {
 		r.repeats = repeats{}
 	}
 	if r.order, r.withdrawn = order, false; !r.lined && (order.Led || r.due(h)) {
-		h.heirLines.add(r)
+		h.heirLines.add(r, h.now)
 	}
 }
 

@@ -9,26 +9,36 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
+// unwatch is for machines with too many replicas to check at each step.
+func unwatch(machines []*machine) {
+	for _, m := range machines {
+		m.process.sent, m.process.stepped = nil, nil
+	}
+}
+
+func foundUnwatched(w *world) []*machine {
+	w.setup.onDemand, w.setup.memoryBytes, w.setup.checkpointBytes, w.maxEvents = 0, 256<<20, 16<<20, math.MaxInt
+	w.setup.copyTime = 200 * time.Millisecond
+	w.gather()
+	unwatch(w.machines)
+	w.create()
+	w.pass(10 * time.Second)
+	return w.running()
+}
+
+func addThreeUnwatched(w *world) {
+	for pool := range 3 {
+		w.addMachine(spotMachine(pool))
+	}
+	unwatch(w.machines[len(w.machines)-3:])
+}
+
 // lostOnThinLinks has a wave take all six holders of many empty shards, beside three new machines. It returns how many have no copy then.
 func lostOnThinLinks(t *testing.T, linkRate int, wave func(w *world, holders []*machine)) (lost int) {
 	const shards = 400
 	inFleet(t, 1, 6, 1, shards, func(w *world) {
-		w.setup.onDemand, w.setup.memoryBytes, w.setup.checkpointBytes, w.maxEvents = 0, 256<<20, 16<<20, math.MaxInt
-		w.setup.copyTime = 200 * time.Millisecond
-		unwatch := func() { // there are too many replicas
-			for _, m := range w.machines {
-				m.process.sent, m.process.stepped = nil, nil
-			}
-		}
-		w.gather()
-		unwatch()
-		w.create()
-		w.pass(10 * time.Second)
-		holders := w.running()
-		for pool := range 3 {
-			w.addMachine(spotMachine(pool))
-		}
-		unwatch()
+		holders := foundUnwatched(w)
+		addThreeUnwatched(w)
 		w.pass(time.Second)
 		w.limitLinks(linkRate)
 		wave(w, holders)
@@ -100,6 +110,30 @@ func TestOrdersDoNotJamTheSalvage(t *testing.T) {
 // The leaders never stop moving shards, and reach about half of them.
 func TestShardsThatLeadersWillNotReachAreSalvaged(t *testing.T) {
 	mustKeepAllOnThinLinks(t, 0, 50_000, 60_000)
+}
+
+// Leaders had nowhere to move a shard for a third of the notice, which says nothing of their pace.
+func TestLeadersGetTheFirstUseOfLateReplacements(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	inFleet(t, 1, 6, 1, 200, func(w *world) {
+		carried := map[cluster.ShardID]bool{}
+		for _, m := range foundUnwatched(w) {
+			w.doom(m, shortNotice)
+			m.process.sent = func(f *wire.Frame) {
+				for _, s := range f.Shard {
+					if s.Kind == wire.Carried {
+						carried[s.Shard] = true
+					}
+				}
+			}
+		}
+		w.pass(shortNotice / 3)
+		addThreeUnwatched(w)
+		if w.pass(shortNotice / 2); len(carried) > 0 {
+			t.Errorf("%d shards stopped their writes for a needless salvage", len(carried))
+		}
+	})
 }
 
 // The leaders' own messages fill such links, and leave too little for the offers.
