@@ -13,6 +13,9 @@ If they could elect a leader after sending it, a partition at that moment would 
 
 **What else was tried.** No code. Trusting a lone doubtful voter would let an old disk serve ([one-voice.md](../one-voice.md)).
 
+The first of parking's two steps could be made to fail safely, by reading only: until the joint configuration is left, every commit has a majority of the old voters, so those could elect alone and go back.
+That needs a quorum that the Raft library lacks, and a new legal successor. It would pass the test below, and close only the round of the first step: the same story with the second entry in flight is the case above. It was not built.
+
 A voter that has died, and is not yet taken for dead, is not parked on: it must first [answer](parks-on-a-dead-machine.md). In the simulation it was killed at many moments from 1 s before parking to 0.1 s after,
 as leader and as follower, idle and under load. With one voter to stay, the shard was lost only if it died once the configuration was committed, or in the last 2 ms before. With two it never was, while the tie-breaker lived.
 
