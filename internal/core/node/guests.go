@@ -40,7 +40,9 @@ func (g *guests) tick(p *planner.Planner) {
 		}
 	}
 	if p != nil {
-		g.need(p.Neighbours.Strangers()...)
+		ids, unwatched := p.Neighbours.Strangers()
+		g.admit(unwatched...)
+		g.need(ids...)
 	}
 	if g.seekHeirs(); len(g.sought) == 0 {
 		return

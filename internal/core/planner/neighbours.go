@@ -262,11 +262,14 @@ func (n *neighbours) Lodging(id cluster.ShardID) cluster.Contact {
 }
 
 // Strangers returns the machines that the cell's shards name, and that are not in the cell. Its node must keep their records.
-func (n *neighbours) Strangers() (ids []cluster.NodeID) {
+// Unwatched has those records that only the planner knows, from another cell's tidings. That cell may have died since.
+func (n *neighbours) Strangers() (ids []cluster.NodeID, unwatched []cluster.Machine) {
 	for _, m := range slices.Concat(n.p.fleet.guests, n.p.fleet.machines) {
 		if !m.listed && (m.replicas > 0 || m.queued(cluster.ReplicationFactor).copies > 0) {
-			ids = append(ids, m.ID)
+			if ids = append(ids, m.ID); m.guest && !m.Guest {
+				unwatched = append(unwatched, m.Machine.Machine)
+			}
 		}
 	}
-	return ids
+	return ids, unwatched
 }

@@ -229,3 +229,19 @@ func TestMachinesJoinAtOnceBesideAVacantCell(t *testing.T) {
 		s.boot(planner)
 	})
 }
+
+// The old cell's planner knows the learner's machine only as one that was offered, and no other node knows it at all.
+func TestAMemberThatNobodyWatchesIsFoundDead(t *testing.T) {
+	inGrowingFleet(t, 0, scripted, func(s *stage) {
+		s.addCell(0)
+		arrives := func(shard cluster.ShardID) bool { return len(s.guestsOf(shard, 0)) > 1 }
+		for end := s.now + time.Minute; !slices.ContainsFunc(s.shards(), arrives); s.pass(100 * time.Microsecond) {
+			if s.now > end {
+				t.Fatal("no shard got a second member in the added cell")
+			}
+		}
+		for _, m := range s.inCell(1) {
+			s.destroy(m)
+		}
+	})
+}
