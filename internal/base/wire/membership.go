@@ -95,7 +95,11 @@ type Welcome struct {
 }
 
 // AtlasQuery asks for the rows that are later than the sender's.
-type AtlasQuery struct{ Stamps []cluster.Millis }
+type AtlasQuery struct {
+	Stamps []cluster.Millis
+	// Plans is the cell that the sender plans for, if any.
+	Plans *cluster.CellID `cbor:",omitempty"`
+}
 
 // AtlasNews answers an AtlasQuery, or an AtlasNews with Stamps.
 type AtlasNews struct {

@@ -229,7 +229,7 @@ func (c *cells) mergeFirsthand(rows []cluster.CellSummary) {
 // also how a seed that was replaced by an empty node finds the cluster.
 func (c *cells) askCells() {
 	query := c.query()
-	c.silent = nil
+	query.Plans, c.silent = new(c.Self().Cell), nil
 	for cell, row := range c.atlas {
 		if row.Cell == c.Self().Cell {
 			continue
@@ -251,7 +251,21 @@ func (c *cells) askCells() {
 	}
 }
 
+// breakTie renews a row that has the stamp of a planner's own, and does not name it. Another part of its cell wrote that
+// in the same millisecond. Rows travel by their stamps, so the parts would never hear of each other.
+func (c *cells) breakTie(from cluster.NodeID, query *wire.AtlasQuery) {
+	if query.Plans == nil || int(*query.Plans) >= min(len(c.atlas), len(query.Stamps)) {
+		return
+	}
+	row := c.atlas[*query.Plans]
+	if row.Stamp != 0 && row.Stamp == query.Stamps[row.Cell] && !slices.ContainsFunc(row.Contacts, func(m cluster.Contact) bool { return m.ID == from }) {
+		row.Stamp++
+		c.merge([]cluster.CellSummary{row})
+	}
+}
+
 func (c *cells) onQuery(from cluster.NodeID, query *wire.AtlasQuery, served bool) {
+	c.breakTie(from, query)
 	news := &wire.AtlasNews{Cell: c.Self().Cell, Rows: c.atlas.Since(query.Stamps), Silent: c.silent, Served: served}
 	if c.atlas.Lacks(query.Stamps) {
 		news.Stamps = c.atlas.Stamps()

@@ -257,3 +257,26 @@ func TestTheFormatRisesWithTheLastMachineAndThenKeepsOldOnesOut(t *testing.T) {
 		}
 	})
 }
+
+// Two halves of a new cell do not meet at first, and their planners give their rows the same stamp.
+func TestHalvesOfACellMeetThoughTheirRowsHaveOneStamp(t *testing.T) {
+	inFleet(t, 1, 6, 1, 4, func(w *world) {
+		w.foundAndSettle()
+		old := w.running()
+		half := func(h *host) int { return slices.Index(w.machines[len(old):], w.machineAt(h)) % 2 } // -1 is neither
+		part := w.ensnare(func(from, to *host, _ *wire.Frame) bool { return half(from)+half(to) == 1 })
+		w.seeds.only = true
+		w.addCell(0)
+		w.pass(20 * time.Second)
+		// Each half gets back a row of its own, and the old cell the first half's.
+		stamp := epoch.Add(w.now + time.Second)
+		for _, m := range w.running() {
+			row := w.machines[len(old)+max(half(&m.host), 0)].node.Atlas()[1]
+			row.Stamp = stamp
+			w.operator.send(m, &wire.AtlasNews{Rows: []cluster.CellSummary{row}})
+		}
+		w.pass(10 * time.Second)
+		part(false)
+		w.awaitWholeCells()
+	})
+}
