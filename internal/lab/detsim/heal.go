@@ -27,6 +27,7 @@ func (w *world) heal() {
 	w.traffic.stopped = w.traffic.stopped || w.chance(0.5) // idle shards must heal too
 	w.spareLastCopies()
 	w.recoverLostShards()
+	w.endWaitsForLostCells()
 	w.dropBallast()
 	w.awaitHealth("after the faults", healTime)
 	w.traffic.stopped = true

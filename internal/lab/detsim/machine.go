@@ -158,6 +158,7 @@ func (m *machine) wipe() {
 // destroy takes a machine away for good, and orders its replacement.
 func (w *world) destroy(m *machine) {
 	w.vanish(m)
+	w.noteHalvedCell(m)
 	facts := m.facts
 	if !slices.Contains(w.seeds.fixed, facts.Addr) && w.chance(0.7) {
 		facts.Addr = ""

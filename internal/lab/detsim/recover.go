@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -219,7 +220,10 @@ func (w *world) rebuild(repair *admin.Repair) {
 	l := w.ledger(shard)
 	w.noteRecoveredDepth(shard, repair.Rebuild.Depth)
 	missing := from.LastTerm < l.acked.term || from.LastIndex < l.acked.index
+	onlyWaited := w.reached[waitsForCell] > 0
 	switch {
+	case onlyWaited && missing:
+		fail("a wait for a lost cell costs a saved write", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
 	case repair.Loss == admin.NoLoss && missing:
 		fail("recovery wrongly says that no saved write is missing", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
 	case repair.Loss == admin.NoLoss:
@@ -227,7 +231,7 @@ func (w *world) rebuild(repair *admin.Repair) {
 	default:
 		w.note("state: recovery that warns of loss", "shard %s on %v, truly missing a write: %t", shardName(shard), repair.Node, missing)
 	}
-	if repair.Loss != admin.NoLoss {
+	if repair.Loss != admin.NoLoss && !onlyWaited {
 		// Nothing is promised of these keys from here on.
 		w.traffic.stopped = true
 		w.awaitAnswers()
@@ -237,5 +241,12 @@ func (w *world) rebuild(repair *admin.Repair) {
 		w.forgetGroupsIn(shard)
 	}
 	l.rebuilds = append(l.rebuilds, max(repair.Rebuild.Version, l.newest().Version))
-	w.order(w.homes[repair.Node], &repair.Rebuild)
+	m := w.homes[repair.Node]
+	done := insist[*wire.Done](w, m, &repair.Rebuild)
+	// The fence ends a wait for a halved cell, so the shard may have elected since. The command then says to run it again, and finds nothing to do.
+	if from.OldDisk && strings.Contains(done.Error, "changed since it was inspected") && !w.pastPromise(shard) {
+		l.rebuilds = l.rebuilds[:len(l.rebuilds)-1]
+		return
+	}
+	mustHaveDone(m, &repair.Rebuild, done)
 }
