@@ -28,6 +28,6 @@ No clock moves. Frames and deadlines go by the one that is furthest ahead, and a
 | Each shard logs its own offset when its leader's clock leaps | An idle shard, or one without a leader, would miss the leap |
 
 **Its cost.** The first rescue between parted cells waits for a round trip, and for the planners' next tidings, which come each second. A write that is in flight at the leap may be refused as late.
-If a cell dies between its call for help and the tie, copies that it salvaged in that round trip go by the other's time. No test has a node lead a shard before it hears of the tie.
+If a cell dies between its call for help and the tie, copies that it salvaged in that round trip go by the other's time.
 
-**Test.** `detsim/foundedcells_test.go` with its planted bugs, the two checks above, and `test/faults/founded_cell_keeps_its_shards.py fixed`.
+**Test.** `detsim/foundedcells_test.go` and `ties_test.go` with their planted bugs, the two checks above, and `test/faults/founded_cell_keeps_its_shards.py fixed`.

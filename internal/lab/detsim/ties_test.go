@@ -1,0 +1,64 @@
+package detsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// Two cells are taken at once, so both make ties.
+func TestThreeCellsWithThreeTimesKeepTheirLifetimes(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds(6) {
+		inFleet(t, seed+1, 18, 3, 9, func(w *world) {
+			w.setup.onDemand, w.setup.pools, w.setup.thinkTime, w.setup.copyTime = 0, 6, time.Second, 100*time.Millisecond
+			w.foundAndSettle()
+			w.setup.profile = scripted
+			w.startTraffic()
+			s := &stage{world: w, near: w.gateways[0]}
+			s.partTimes(0, time.Minute)
+			s.partTimes(2, 20*time.Second)
+			s.keepsLifetimes(t, func() {
+				s.mustOutlive(slices.Concat(s.inCell(cluster.CellID(seed%3)), s.inCell(cluster.CellID((seed+1)%3))))
+			})
+		})
+	}
+}
+
+// The cell that is ahead takes the shards, and only its planner hears of the tie for a minute.
+func TestANodeThatHasMissedATieEndsNoLifetime(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.near = s.gateways[0]
+		s.partTimes(0, 5*time.Minute)
+		s.keepsLifetimes(t, func() {
+			status, _ := s.askStatus(1)
+			deaf := slices.DeleteFunc(s.inCell(1), func(m *machine) bool { return m.id == status.Planner })
+			hasTie := func(c wire.Control) bool {
+				news, ok := c.(*wire.AtlasNews)
+				return ok && slices.ContainsFunc(news.Rows, func(row cluster.CellSummary) bool { return len(row.Ties) > 0 })
+			}
+			release := s.ensnare(func(_, to *host, f *wire.Frame) bool {
+				return slices.Contains(deaf, s.machineAt(to)) && slices.ContainsFunc(f.Control, hasTie)
+			})
+			s.mustOutlive(s.inCell(0))
+			s.pass(30 * time.Second)
+			release(false)
+			s.pass(5 * time.Second)
+		})
+	})
+}
+
+func TestWritesApplyOnceWhileTheRunningTimeLeaps(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.partTimes(0, time.Minute)
+		s.setup.thinkTime = 20 * time.Millisecond
+		s.mustOutlive(s.inCell(0))
+		s.traffic.stopped = true
+		s.awaitAnswers()
+		s.useEveryKey()
+		s.checkHistory()
+	})
+}
