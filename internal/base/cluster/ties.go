@@ -29,7 +29,7 @@ type Scale struct {
 	Trails Millis
 	// Loose means that no ties lead to that cell yet.
 	Loose bool
-	// Awaited is for the node to set, if such a cell is about to be tied.
+	// Awaited is for the node to set, if news of a tie may yet come.
 	Awaited bool
 }
 
