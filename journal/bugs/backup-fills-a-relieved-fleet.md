@@ -6,6 +6,9 @@
 
 **Cause.** A disk that had been short within the last minute counted as full anyway, however much room it had since, and kept the backup's snapshots.
 
-**Fix.** A disk forgets that it was short once it has more room than its use swings by. Two of three runs then took every write. The third refused one of 7,059, a second after the backup began, which was not traced.
+**Fix.** A disk forgets that it was short once it has more room than its use swings by. Two of three runs then took every write. The third refused one of 7,059, a second after the backup began.
+A node dropped the snapshots when it ran short, but could call itself full before their space was back. It now waits 2 s for that, once, as it does for routine snapshots.
 
-**Test.** `TestARelievedMachineLetsNoBackupFillIt` failed before. `backup_fills_a_relieved_fleet.py` shows what is left.
+**Cost.** A machine that fills during a backup says so up to 2 s later. One with room only for removals still says so at once.
+
+**Test.** `TestARelievedMachineLetsNoBackupFillIt` and `TestAMachineAwaitsTheSpaceOfABackupsSnapshotsOnce` failed before. `backup_fills_a_relieved_fleet.py` shows what is left.

@@ -36,7 +36,9 @@ The stored tables alone would not do, since they lack all writes since the last 
 | With a doomed machine | A relic that has no leader is salvaged |
 | If a planner, and no member, told of the removal | Its verdict names the shard's depth |
 
-**What it leaves.** No relic is kept if a read fails during the count, or after a planner's verdict on a shard that has ever been recovered.
+A planner's verdict at first named no depth for a shard that had ever been recovered. It now also names the shard's next id, by which the replica itself sees whether a recovery has overtaken it, as it does with a member's notice. `TestAPlannersVerdictLeavesTheUpperHalfLongAfterARecovery` failed before.
+
+**What it leaves.** A replica with a bad block keeps no relic (`TestOpenBugABadBlockCostsTheUpperHalf`). If the block is in the upper half, `recover` could not use the rows anyway. If it is in the lower half they could be kept, but the store marks damage by whole replicas and hands the mark to heirs. That was not tried.
 
 **Test.** `TestAMemberThatMissedASplitKeepsTheUpperHalf`, with a planted bug, and `TestAMemberThatTheParentHasRemovedKeepsTheUpperHalf` cover the first two ways, and `TestARecoveryFindsAChildsLastRows` the third.
 `TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped` cuts the real store's power after the commit, but not in the middle of it.

@@ -98,6 +98,8 @@ type Stray struct {
 	History *cluster.History `cbor:",omitempty"`
 	// Depth is its shard's, in a planner's verdict. A release that skips it drops the rows of children too.
 	Depth cluster.Depth `cbor:",omitempty"`
+	// NextID is there too if the shard has ever been recovered. It shows whether that was after the stray's time.
+	NextID cluster.ReplicaID `cbor:",omitempty"`
 }
 
 // ReportAck is the planner's answer to a Report, sent only if it has something to say.

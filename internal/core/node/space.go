@@ -91,12 +91,13 @@ func (s *space) room() int64 {
 }
 
 // awaitsRelease reports whether a disk that has just run short may recover. A snapshot holds on to tables
-// that compaction has replaced, and one without a deadline is not worth refusing writes for.
+// that compaction has replaced, and neither one without a deadline nor a backup's is worth refusing writes for.
 func (s *space) awaitsRelease() bool {
 	if s.diskSpare() >= 0 {
 		s.releasedBy = 0
 	} else if s.releasedBy == 0 {
-		if s.releasedBy = s.now.Mono; s.env.EndRoutineSends != nil && s.env.EndRoutineSends() {
+		ended := s.env.EndRoutineSends != nil && s.env.EndRoutineSends()
+		if s.releasedBy = s.now.Mono; ended || (s.now.Mono < s.cutsFreedBy && !s.shortAnyway) {
 			s.releasedBy += releaseTime
 		}
 	}

@@ -150,3 +150,21 @@ func TestARelievedMachineLetsNoBackupFillIt(t *testing.T) {
 		t.Errorf("it keeps the snapshots for %v", kept)
 	}
 }
+
+func TestAMachineAwaitsTheSpaceOfABackupsSnapshotsOnce(t *testing.T) {
+	n := fetchingNode(t, nil)
+	n.env.Disk = &diskWith{free: leastReserve - 1}
+	for _, want := range []bool{true, false} {
+		if n.space.cutsFreedBy = n.now.Mono + releaseTime; n.space.awaitsRelease() != want {
+			t.Errorf("it waits: %v", !want)
+		}
+		n.now.Mono += releaseTime
+	}
+}
+
+func TestOpenBugAMachineWithRoomOnlyForRemovalsDropsABackupsSnapshots(t *testing.T) {
+	n := fetchingNode(t, nil)
+	if n.env.Disk = (&diskWith{free: leastReserve/2 - 1}); n.space.keepsCutsFor() == 0 {
+		t.Skip("expected to fail: a backup loses its cut at the next removal across shards (journal/bugs/full-fleet-has-no-backup.md)")
+	}
+}

@@ -98,8 +98,10 @@ func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 
 // verdictOn names the splits that a stray may have missed. The verdict is not on those children, unless a recovery has done without it.
 func verdictOn(p *Planner, stray wire.Stray) wire.Stray {
-	if c := &p.shard(stray.Shard).config; !c.Rebuilt() {
-		stray.Depth = c.Depth
+	c := &p.shard(stray.Shard).config
+	stray.Depth = c.Depth
+	if c.Rebuilt() {
+		stray.NextID = c.NextID
 	}
 	return stray
 }

@@ -2,10 +2,12 @@ package detsim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -84,17 +86,61 @@ func TestAFullDiskKeepsTheUpperHalf(t *testing.T) {
 
 // No member tells a machine of its removal, or of the split, so the planner does.
 func TestAPlannersVerdictOnAParentLeavesTheUpperHalf(t *testing.T) {
+	inCradle(t, (*cradle).judgeAMissedSplit)
+}
+
+func (c *cradle) judgeAMissedSplit() {
+	m := c.followers[0]
+	c.splitWithout(m)
+	c.pass(time.Minute)
+	tell := c.ensnare(func(_, to *host, f *wire.Frame) bool {
+		return to == &m.host && (len(f.Shard) > 0 || slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, is := c.(*wire.Fetch); return is }))
+	})
+	c.boot(m)
+	if !c.await(time.Minute, func() bool { return m.image.States[parent] == nil }) || !c.stores(m.image.States, child) {
+		fail("the child's rows go with the parent's", "")
+	}
+	tell(false)
+}
+
+func TestAPlannersVerdictLeavesTheUpperHalfLongAfterARecovery(t *testing.T) {
 	inCradle(t, func(c *cradle) {
-		m := c.followers[0]
-		c.splitWithout(m)
-		c.pass(time.Minute)
-		tell := c.ensnare(func(_, to *host, f *wire.Frame) bool {
-			return to == &m.host && (len(f.Shard) > 0 || slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, is := c.(*wire.Fetch); return is }))
-		})
-		c.boot(m)
-		if !c.await(time.Minute, func() bool { return m.image.States[parent] == nil }) || !c.stores(m.image.States, child) {
-			fail("the child's rows go with the parent's", "")
+		c.setup.profile = beyond
+		for _, m := range c.followers[:3] {
+			c.destroy(m)
 		}
-		tell(false)
+		c.pass(20 * time.Second)
+		c.recoverCells()
+		c.supplyMissingPools()
+		c.awaitHealth("after a recovery", healTime)
+		c.pass(time.Minute)
+		c.lead = c.leader(parent)
+		c.followers = slices.DeleteFunc(c.voters(parent), func(m *machine) bool { return m == c.lead })
+		c.judgeAMissedSplit()
+	})
+}
+
+// The bad block has only rows of the lower half.
+func TestOpenBugABadBlockCostsTheUpperHalf(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		c.setup.profile = beyond
+		anchor := c.addAnchor()
+		c.do(parent, "INCR "+c.keyIn(child, 0))
+		for n := range 8 {
+			c.do(parent, "SET "+c.keyIn(parent, n)+" "+strings.Repeat("v", c.setup.checkpointBytes/4))
+		}
+		c.pass(time.Minute)
+		feed, include := c.starve(anchor), c.exclude(anchor)
+		c.split()
+		c.lead = c.leader(parent)
+		span := c.spec.FoundingMap().Span(0)
+		keys := storedKeys(anchor, span)
+		bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[1]}, c.now}
+		anchor.image.badBlocks[parent], anchor.drive.found[bad] = bad, true
+		if c.passSplit(anchor); anchor.replicas[child] == nil || !anchor.replicas[child].replica.Facts().Relic {
+			t.Skip("expected to fail: the member keeps none of the child's rows (journal/bugs/missed-split-drops-a-half.md)")
+		}
+		feed(false)
+		include(false)
 	})
 }
