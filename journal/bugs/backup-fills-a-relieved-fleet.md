@@ -1,4 +1,4 @@
-# A backup made a fleet full that had just been relieved (open in part)
+# A backup made a fleet full that had just been relieved
 
 **Found by** a model tester, who tried the [fix for full fleets](full-fleet-has-no-backup.md) on real processes.
 
@@ -11,4 +11,4 @@ A node dropped the snapshots when it ran short, but could call itself full befor
 
 **Cost.** A machine that fills during a backup says so up to 2 s later. One with room only for removals still says so at once.
 
-**Test.** `TestARelievedMachineLetsNoBackupFillIt` and `TestAMachineAwaitsTheSpaceOfABackupsSnapshotsOnce` failed before. `backup_fills_a_relieved_fleet.py` shows what is left.
+**Test.** `TestARelievedMachineLetsNoBackupFillIt` and `TestAMachineAwaitsTheSpaceOfABackupsSnapshotsOnce` failed before. `backup_fills_a_relieved_fleet.py` failed in one of two runs just before the second fix, and held in eight of eight after it.

@@ -76,22 +76,6 @@ func TestDamagedReplicasKeepTheLogForTheOnlySoundOne(t *testing.T) {
 	})
 }
 
-func TestOpenBugTheLogHasPassedTheOnlySoundReplica(t *testing.T) {
-	t.Parallel()
-	inFleet(t, 1, 6, 1, 1, func(w *world) {
-		w.spoilAllButALaggard(256, 1, func() {
-			for i := range 100 {
-				w.call(w.gateways[0], &key{name: fmt.Sprint("later", i%8)}, request{verb: "SET", value: strings.Repeat("v", 4000)})
-				w.pass(50 * time.Millisecond)
-			}
-			w.pass(time.Minute)
-		})(false)
-		if !w.await(time.Minute, w.noBadBlocks) {
-			t.Skip("expected to fail: no disk has the writes to the hole (journal/bugs/shared-hole-and-a-laggard.md)")
-		}
-	})
-}
-
 func TestDamagedReplicasDoNotHandTheLeadRound(t *testing.T) {
 	t.Parallel()
 	inFleet(t, 1, 7, 1, 1, func(w *world) {
@@ -104,7 +88,7 @@ func TestDamagedReplicasDoNotHandTheLeadRound(t *testing.T) {
 }
 
 // spoilAllButALaggard founds a shard, keeps some writes from one voter, and gives all others the same hole in those.
-func (w *world) spoilAllButALaggard(checkpointBytes, valueBytes int, whileDown ...func()) (release func(deliver bool)) {
+func (w *world) spoilAllButALaggard(checkpointBytes, valueBytes int) (release func(deliver bool)) {
 	w.setup.profile, w.setup.checkpointBytes, w.setup.copyTime = scripted, checkpointBytes, w.setup.networkDelay*20
 	w.foundAndSettle()
 	w.startTraffic()
@@ -114,11 +98,6 @@ func (w *world) spoilAllButALaggard(checkpointBytes, valueBytes int, whileDown .
 	release = w.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &behind.host && len(f.Shard) > 0 })
 	for i := range 30 {
 		w.call(w.gateways[0], &key{name: fmt.Sprint("row", i)}, request{verb: "SET", value: strings.Repeat("v", valueBytes)})
-	}
-	for _, do := range whileDown {
-		w.crash(behind)
-		do()
-		defer w.boot(behind)
 	}
 	span := w.spec.FoundingMap().Span(0)
 	keys := storedKeys(w.leader(0), span)

@@ -45,14 +45,15 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 				c, err = from.copyShard(ctx, shard, w)
 				return err
 			})
-			if errors.Is(err, errBornLate) {
+			switch {
+			case errors.Is(err, errBornLate):
 				return Contents{}, errLeftOut
-			} else if err != nil {
+			case err != nil:
 				return Contents{}, err
-			} else if c.Emptied && !o.WithoutLost {
+			case c.Emptied && !o.WithoutLost:
 				return Contents{}, fmt.Errorf("shard %d lacks its keys, since `spotkv recover` has recreated it: restore them from a backup first. "+
 					"To do without them, pass --accept-data-loss", shard)
-			} else if w.streams.Age == rdb.TightAge && d == rdb.Valkey && !o.NewValkey {
+			case w.streams.Age == rdb.TightAge && d == rdb.Valkey && !o.NewValkey:
 				return Contents{}, errors.New(tightWord + ", which Valkey 9.0 would load and misread: delete that entry, or pass --for valkey-9.1")
 			}
 			add(spec.Children(shard, 0, c.Depth))
