@@ -24,6 +24,18 @@ A machine takes those behind the leaders' copies, if it has lately had a moment 
 
 At first that time ran from the notice. Replacements that came 10 s late then made 105 of 200 shards stop their writes needlessly. It now begins again whenever the machines that stay have doubled (`TestLeadersGetTheFirstUseOfLateReplacements`).
 
+A model tester found the same on real processes, where it lost up to 378 of 1,000 shards against none (`test/faults/late_offers_slow_the_rescue.py`). With the remedy none was lost in four runs, with 11 to 15.5 s left. At 15.5 s, 71 and 89 writes failed, against 30 before any of this.
+
+These are the shards that that script lost, of 1,000, with 29 s left. Each pair ran side by side.
+
+| Links | Before the second fix | After the third |
+|---|---|---|
+| 3 Mbit/s | 0 | 0 |
+| 2 Mbit/s | 419, 504 | 510, 0 |
+| 1 Mbit/s | 970 | 858 |
+
+So real links must be several times wider than the simulation's, and the gain there is not certain. A leader still fetches a salvaged shard again.
+
 **Their cost.** Where leaders would only just have finished, some shards may now refuse writes early, or need `recover`. On a slow link an order is kept for up to 9 s longer.
 
 **What is left.** With leaders, 6 of 400 shards are lost at 25 kB/s and 27 at 20. Their own messages are not paced. The simulation's links do not carry the snapshots.
