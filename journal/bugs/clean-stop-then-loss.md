@@ -36,7 +36,7 @@ Its witnesses include the machines that have stopped since its own signal, so a 
 | Keep both, and have a start on the mark tell a few witnesses, and one without it ask nearly all | It also drops the premise, though it would outlast a zone in a cell of six to eight. In one of five the two sets cannot share two witnesses |
 | A farewell, so that A and B know that E cannot count without them | The only one that costs no other run, and it mends only the fourth row. It is a new case in which two doubtful voters count, on the word of others, and was judged too great a risk to writes for that |
 
-**Cost.** In a cell of five, a stop by `SIGTERM` without a reboot now needs four machines back, where three did. That is worse than a crash. A cell of three needs all. Six still do without a zone.
+**Cost.** In a cell of five, a stop by `SIGTERM` without a reboot now needs four machines back, where three did. That is worse than a crash, and than release 0.8. A cell of three needs all. Six still do without a zone.
 
 **Test.** `TestACellReturnsFromAShutdownAndAReboot` and `test/faults/clean_stop_then_loss.py`. A first form of that test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
 `stops_in_turn_then_loss.py` and `five_stop_then_zone.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".

@@ -43,8 +43,8 @@ type Clock struct {
 	sure        bool
 	// dated means that it has heard a majority of the cell's wall clocks.
 	dated bool
-	// broken is when it last became unsure, on the monotonic clock.
-	broken time.Duration
+	// broken is when its last gap ended, and mono is the last Advance, on the monotonic clock.
+	broken, mono time.Duration
 	// steered is the uptime up to which it has been, and apart the wall clock less the time after the last Reckon.
 	steered, apart Millis
 }
@@ -127,21 +127,23 @@ func (c *Clock) Advance(now Now) (disturbed bool) {
 	step := now.uptime() - c.uptime
 	stepOfWall := now.Wall - c.wall - step
 	c.uptime, c.wall = now.uptime(), now.Wall
+	leapt, stood := !within(step, 0, longestStep-1), stepOfWall > 2*clockSlack
 	switch {
-	case !within(step, 0, longestStep-1):
+	case leapt:
 		c.gap += max(step, 0)
-		c.sure, c.broken = false, now.Mono
 	case c.time != 0:
 		c.time += step
 	default:
 		c.gap += step
 	}
-	if stepOfWall > 2*clockSlack { // as when a hypervisor has stopped the counter
-		if c.missed = min(c.missed+stepOfWall, unbounded); c.sure {
-			c.sure, c.broken = false, now.Mono
-		}
+	if stood { // as when a hypervisor has stopped the counter
+		c.missed = min(c.missed+stepOfWall, unbounded)
 	}
-	return c.broken == now.Mono || !within(stepOfWall, 0, clockSlack)
+	if leapt || stood { // Mono may have stood too, and no question of the last step may pass for a later one
+		c.sure, c.broken = false, max(now.Mono, c.mono+1)
+	}
+	c.mono = now.Mono
+	return leapt || !within(stepOfWall, 0, clockSlack)
 }
 
 // Time returns a running time that has surely come, or zero if the node has none yet.

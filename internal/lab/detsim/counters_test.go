@@ -201,3 +201,25 @@ func TestNoReadShowsAKeyThatExpiredWhileItsVotersWerePaused(t *testing.T) {
 		}
 	})
 }
+
+// The leader asks for the time as it wakes, and the answers wait out its next suspend.
+func TestTwoSuspendsInARowShortenNoLifetime(t *testing.T) {
+	for _, awake := range []time.Duration{0, 10 * time.Microsecond} {
+		t.Run(awake.String(), func(t *testing.T) {
+			inIdleFleet(t, 1, func(w *world) {
+				m := w.leader(0)
+				for _, then := range []time.Duration{awake, 0} {
+					resume := m.process.pause(true)
+					w.pass(3 * time.Second)
+					if resume(); then > 0 {
+						w.pass(then)
+					}
+				}
+				r := insist[*wire.Pong](w, m, &wire.Ping{AskTime: true}).Clock
+				if behind := epoch.Add(w.now).Sub(r.Time); r.Sure && behind > time.Second {
+					t.Errorf("it is sure of a time that is %v behind", behind)
+				}
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -60,5 +61,20 @@ func TestWritesApplyOnceWhileTheRunningTimeLeaps(t *testing.T) {
 		s.awaitAnswers()
 		s.useEveryKey()
 		s.checkHistory()
+	})
+}
+
+func TestVotersTellWhatIsLeftOfALifetimeAfterATie(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.near = s.gateways[0]
+		s.partTimes(0, time.Minute)
+		s.mustOutlive(s.inCell(0))
+		s.rest()
+		for _, k := range s.startSessions(t, time.Hour).keys {
+			op := s.call(s.near, k, request{verb: "TTL"})
+			if left, _ := strconv.Atoi(op.reply); left < 3590 || left > 3600 {
+				t.Fatalf("of a new lifetime of an hour: %v", op)
+			}
+		}
 	})
 }

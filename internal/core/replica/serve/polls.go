@@ -85,7 +85,7 @@ func (t *pollTask) look(call *eval.Call) bool {
 	if t.Poll.Want != wire.WantAttestation {
 		t.reply.Index, t.reply.Attestation.Leads = s.group.Applied(), s.leader != nil && s.leader.tip != nil
 		t.logTime = s.ledger.Time
-		s.prepareCall(call, s.ledger, s.front.time)
+		s.prepareCall(call, s.ledger, s.time())
 	}
 	return true
 }
