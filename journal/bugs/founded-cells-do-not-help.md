@@ -29,7 +29,7 @@ No clock moves. Frames and deadlines go by the one that is furthest ahead, and a
 
 At first a node waited for a tie only if it knew of the call for help. A simulated test that dropped both showed it leading a shard by its own time, so it now always waits.
 
-A model tester then found that voters' reads had been missed: `TTL`, `TIME` and idle times were off by the distance (`TestVotersTellWhatIsLeftOfALifetimeAfterATie`).
+A model tester then found that voters' reads had been missed: `TTL`, `TIME` and idle times were off by the distance (`TestVotersTellWhatIsLeftOfALifetimeAfterATie`, `reads_take_another_cells_time.py`).
 
 **Its cost.** The first rescue between parted cells waits for a round trip, and for the planners' next tidings, which come each second. A write that is in flight at the leap may be refused as late.
 If a cell dies between its call for help and the tie, copies that it salvaged in that round trip go by the other's time.

@@ -2,12 +2,13 @@ package detsim
 
 import (
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // Two cells are taken at once, so both make ties.
@@ -71,9 +72,13 @@ func TestVotersTellWhatIsLeftOfALifetimeAfterATie(t *testing.T) {
 		s.mustOutlive(s.inCell(0))
 		s.rest()
 		for _, k := range s.startSessions(t, time.Hour).keys {
-			op := s.call(s.near, k, request{verb: "TTL"})
-			if left, _ := strconv.Atoi(op.reply); left < 3590 || left > 3600 {
-				t.Fatalf("of a new lifetime of an hour: %v", op)
+			var got router.Result
+			s.near.process.post(func() {
+				s.near.router.Submit(router.Call{Tag: cluster.Hash([]byte(k.name)), Body: (&request{verb: "TTL"}).body(k.name), Done: func(r router.Result) { got = r }})
+			})
+			s.pass(100 * time.Millisecond)
+			if left, err := command.Reply(got.Body); err != nil || left.Int < 3590 || left.Int > 3600 {
+				t.Fatalf("a new lifetime of an hour has %v left (%v)", left, got.Err)
 			}
 		}
 	})
