@@ -11,3 +11,10 @@ A write across shards is now [confirmed after a second round](../bugs/recover-dr
 | `TestAFailedStepOfATrainLeavesAllOrNothing` | OK if no step after the tries lands, or no decision | `UNKNOWN`. All keys must still be written |
 | `TestOnlyTheShardThatIsAwayKnowsHowADeadGatewaysTrainEnded` | An answer once both tries are saved | None yet |
 | `TestWritesAreAnsweredWithinOneHold` | OK within 3 s where each call takes 2 s | `UNKNOWN` within 3 s. A new case wants OK at 1 s |
+
+Two planted bugs were no longer caught, and have other catchers now. The plants are the same.
+
+| Plant | Was caught by | Is caught by |
+|---|---|---|
+| A poll that overlooks a prepare | The seeds. A client now hears of a write only once its locks have ended | The story `lock_stops_every_path` |
+| Transactions that wait for each other's locks, with no tickets | `TestContentionStarvesNobody`. Why it now passes was not traced | `TestTicketsEndRefusals` |

@@ -39,16 +39,13 @@ var transactionMutants = []struct {
 	{"a write on a worker that overlooks a new lock", "", "a shard miscounts its bytes", []edit{
 		{"core/replica/serve/steps.go", "\tl.noteLocks(s.Locks)\n", ""},
 	}},
-	{"a poll that overlooks a prepare", "", notSerializable, []edit{
-		{"core/replica/reads/summary.go", "range step.Locks {", "range step.Locks[:0] {"},
-	}},
 	{"a read of several shards with no second round", "", notSerializable, []edit{
 		{attemptFile, "v.Int != 1 {", "v.Int != 1 && false {"},
 	}},
 	{"locks that a snapshot or a restart forgets", upset, notSerializable, []edit{
 		{"core/replica/txns/table.go", "t.replace(nil, &Txn{*wire.ReadStep(&r), since})", "_ = &Txn{*wire.ReadStep(&r), since}"},
 	}},
-	{"transactions that wait for each other's locks, with no tickets", "TestContentionStarvesNobody", "failed or stalled", []edit{
+	{"transactions that wait for each other's locks, with no tickets", "TestTicketsEndRefusals", "trains do not take turns", []edit{
 		{rulesFile, "return s.Ticket != 0 && turnOf(&holder.Step).compare(turnOf(s)) < 0", "return true"},
 		{attemptFile, "a.locking && !a.twoPhase && j.queued;", "false;"},
 	}},
@@ -170,6 +167,11 @@ func TestTransactionMutants(t *testing.T) {
 			}
 		})
 	}
+	t.Run("a poll that overlooks a prepare", func(t *testing.T) {
+		t.Parallel()
+		catcher{"core/replica", "^TestStories$/^lock_stops_every_path$", "GET {t}k: 3, by a quorum read"}.catch(t,
+			edit{"core/replica/reads/summary.go", "range step.Locks {", "range step.Locks[:0] {"})
+	})
 	t.Run("a train that is confirmed on its tries", func(t *testing.T) {
 		t.Parallel()
 		catcher{"redis/txn", "TestAWriteIsConfirmedOnlyOnceEachShardHasAppliedItsPart", "still depended on the other shard"}.catch(t,
