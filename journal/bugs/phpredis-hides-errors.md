@@ -12,6 +12,9 @@
 But this version sends nothing but the commands, so every client that names no library would get the same. To those, an array says that the transaction ran, and 0.8's manual promises an error.
 A close fails all other callers on a shared connection, and makes several libraries [send their writes again](resent-write-applies-twice.md).
 
+A second attempt looked for an error that others read as one, and that this library cannot pass over. It tried one of 300 bytes, a blob error, the codes `OOM` and `EXECABORT`, and an error followed by a close. Each became an empty array.
+The connection's only input was `MULTI`, `INCR` and `EXEC` in plain RESP, as any client sends them. So what is left is to break the promised reply for all unnamed clients, or to let their transactions wait past the hold.
+
 The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.py`). But there such a transaction has never applied, so this stays open.
 
 **Cost.** None.

@@ -11,7 +11,8 @@
 **The other outcomes that leave no record** were read through:
 
 - A limit on a whole request ends its call there, or declines its batch, so nothing behind it has run.
-- A transaction that is aborted, or whose `WATCH` has failed, and a reply that is too large to record, are the last of their calls.
+  A reply that is too large to record is one of those.
+- A transaction that is aborted, or whose `WATCH` has failed, is the last of its call.
 - A shard that follows another server refuses all writes alike. While a cut-over opens the shards one by one, a write that a shut one has refused can still land behind a later one *on another tag*, if that batch's reply is lost too. That was not run.
 
 **Cost.** Seven bytes for each such token, and a row for each refusal.

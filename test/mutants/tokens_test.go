@@ -36,3 +36,8 @@ func TestHiddenTokenMutant(t *testing.T) {
 	t.Parallel()
 	catcher{"redis/conn", "^TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext$", "the key holds"}.catch(t, edit{"redis/command/once.go", " && !o.hidden()", ""})
 }
+
+func TestOutgrownTokenMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"redis/conn", "^TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace$", "format 7"}.catch(t, edit{"redis/command/once.go", "if o.hidden() {", "if false {"})
+}

@@ -77,7 +77,7 @@ var takers = map[string]int{
 	"lmpop": 0, "zmpop": 0, "hgetdel": 0, "hgetex": 0, "xreadgroup": 0, "xclaim": 0, "xautoclaim": 0,
 }
 
-// MayOutgrowRecord reports whether the reply to a write can be too large for a token's record.
+// MayOutgrowRecord reports whether the reply to a write can be too large for a token's record. A node of release 92107043 then goes on with the next command.
 func MayOutgrowRecord(args Args) bool {
 	spec := Lookup(args[0])
 	words, takes := takers[spec.Name]

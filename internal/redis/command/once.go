@@ -227,6 +227,9 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	if err != nil || !record {
 		return err
 	} else if len(x.out)-start > MaxRecordedBytes {
+		if o.hidden() { // so that nothing behind it runs before it has been sent without its token
+			x.refused = cmp.Or(x.refused, errRecordedSize)
+		}
 		return errRecordedSize
 	} else if err := x.exceeded(); err != nil {
 		return err

@@ -58,7 +58,9 @@ func (p *pipeline) recheck() {
 
 func (p *pipeline) goBlind() {
 	if !p.sight.blind.Load() && !p.hungUp {
-		p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
+		if p.inFlight > 0 { // a write that rests in its vigil counts as sent, but no call's end would lift its fence
+			p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
+		}
 		p.sight.unseenSince = cmp.Or(p.sight.unseenSince, p.now)
 		p.sight.blind.Store(true)
 		p.watchForCalm()

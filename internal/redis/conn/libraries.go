@@ -30,6 +30,7 @@ var libraries = []library{
 	{drivers: []string{"redis-py"}, sent: byRQ},
 	{drivers: []string{"", "redis-rb", "redis-client"}, sent: bySidekiq},
 	{drivers: []string{"node-redis", "ioredis"}, sent: bySocketIO, shares: true},
+	{drivers: []string{"node-redis", "ioredis"}, sent: byBullMQ, shares: true},
 }
 
 var (
@@ -39,6 +40,7 @@ var (
 	sidekiqQueues      = command.Words("queue:")
 	sidekiqFailed      = command.Words("retry", "dead")
 	sidekiqDue         = command.Words("retry", "schedule")
+	bullMQStalled      = command.Words(":stalled")
 	socketIONamespaces = command.Words("#/")
 )
 
@@ -81,7 +83,12 @@ func bySidekiq(spec *command.Spec, args, names command.Args) bool {
 }
 
 func bySocketIO(spec *command.Spec, _, names command.Args) bool {
-	return spec.Keys.Channel && anyWith(names, bytes.Contains, socketIONamespaces)
+	return spec.Publishes() && anyWith(names, bytes.Contains, socketIONamespaces)
+}
+
+// byBullMQ knows only its worker: the scripts that take a job, keep its lock, and put it away.
+func byBullMQ(spec *command.Spec, _, names command.Args) bool {
+	return spec.Has(command.Script) && anyWith(names, bytes.HasSuffix, bullMQStalled)
 }
 
 func anyWith(names command.Args, has func(name, mark []byte) bool, marks command.Args) bool {

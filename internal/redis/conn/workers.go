@@ -42,7 +42,7 @@ func (c *session) insure(o *op, args command.Args) command.Args {
 	if o.patient = true; insured == nil {
 		return args
 	}
-	o.insured, o.hidesToken, o.endsCall = true, addsReply, addsReply || command.MayOutgrowRecord(args)
+	o.insured, o.hidesToken, o.endsCall = true, addsReply, addsReply || (s.Backend.Format() < cluster.Format7 && command.MayOutgrowRecord(args))
 	return insured
 }
 

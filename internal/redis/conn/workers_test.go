@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -58,6 +59,8 @@ func TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder(t *testing.T) {
 		"a large job": {"redis-py", "[1]", []string{"rpush rq:a " + large}},
 		"Celery":      {"redis-py", "[1 1]", []string{"zadd shop:unacked_index 1 tag", "lpush shop:celery task"}},
 		"Sidekiq":     {"", "[1 1 1]", []string{"eval return(redis.call('incr',KEYS[1])) 1 schedule", "sadd queues default", "lpush queue:default job"}},
+		"BullMQ":      {"ioredis", "[1 2]", slices.Repeat([]string{"eval return(redis.call('incr',KEYS[1]..'x')) 2 bull:q:wait bull:q:stalled"}, 2)},
+		"sharded":     {"node-redis", "[0 0]", []string{"spublish socket.io#/# a", "spublish socket.io#/#room# b"}},
 		"socket.io":   {"node-redis", "[0 0 0]", []string{"publish socket.io#/# a", "publish socket.io-request#/# b", "publish socket.io#/#room# c"}},
 	} {
 		for seed := range uint64(8) {
@@ -275,6 +278,28 @@ func TestAWorkersTokenFailsNothingWithinAPipeline(t *testing.T) {
 	})
 }
 
+func TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace(t *testing.T) {
+	for _, format := range []cluster.Format{cluster.Format6, cluster.Format7} {
+		for _, pop := range []string{"lpop rq:a 3", "eval return(redis.call('lpop',KEYS[1],3)) 1 rq:a", "eval return(redis.call('lpop',KEYS[1],3)) 4 rq:a a b c", "eval return(redis.call('lpop','rq:a',3)) 1 b"} {
+			for _, rest := range [][]string{nil, {"incr a", "incr b", "incr c", "incr d", "incr e", "incr f"}} {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, 1, Options{})
+					w.setFormat(format)
+					s := w.dialAs("redis-py")
+					for range 2 {
+						s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
+					}
+					s.ask(append([]string{"incr {rq:a}n", pop, "rpush rq:a later"}, rest...)...)
+					if popped := s.replies[1]; len(popped.Items) != 2 || s.ask("lrange rq:a 0 -1") != "*[$later]" {
+						t.Errorf("format %d: %q before %q took %d values, with error %v", format, pop, rest, len(popped.Items), popped.Err())
+					}
+					w.finish()
+				})
+			}
+		}
+	}
+}
+
 func TestOtherClientsWritesKeepTheirHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
@@ -360,6 +385,27 @@ func TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext(t *testing.T) {
 		s.ask("rpush rq:log earlier", "del rq:log")
 		if replies, left := fmt.Sprint(s.replies), s.ask("lrange rq:log 0 1"); !strings.Contains(replies, "exceed") || left != "*[]" {
 			t.Errorf("it got %s, and the key holds %s", replies, left)
+		}
+		w.finish()
+	})
+}
+
+func TestABacklogBehindAWorkersWaitingWriteWedgesNothing(t *testing.T) {
+	const events = 8000
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dialAs("redis-py")
+		w.refusals, s.replies = 1, nil
+		s.send("incr rq:n")
+		w.runUntil(time.Second, func() bool { return s.conn.pipe.vigil != nil })
+		s.send(slices.Repeat([]string{"set rq:n " + strings.Repeat("v", 1000)}, events)...)
+		w.look()
+		w.run(10 * time.Second)
+		w.refusals = 0
+		other := w.dial()
+		other.send("strlen rq:n")
+		if !w.runUntil(time.Minute, func() bool { return len(s.replies) > events && len(other.replies) > 0 }) || strings.Contains(fmt.Sprint(s.replies), "-") {
+			t.Fatalf("it got %d replies, which begin %.100s, and another client got %s", len(s.replies), fmt.Sprint(s.replies), other.replies)
 		}
 		w.finish()
 	})
