@@ -14,3 +14,4 @@
 | `TestSlowlog` slept between two entries | It does not | The log no longer drops the second |
 | `TestAWorkersWriteDoesNotOutlastAPauseOfItsGateway` | `TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway` | Only the name changed. A live client's write now lands later, which a new test checks along with lost closes |
 | `paused_gateway_lands_old_writes.py` read its keys after 8 s | `AFTER` can make that longer | The default is the same |
+| In the connections' simulation, the model shards' errands raced on goroutines, so `TestASeedRepeats` failed now and then | They are events of the simulation | The same errands run at the same instants, in a fixed order. Six loops of the failing seed each diverged within 75 runs before. Three loops of 50 s did not afterwards |

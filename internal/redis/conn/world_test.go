@@ -70,6 +70,7 @@ func newWorld(t *testing.T, seed uint64, o Options) *world {
 	o.Backend, o.Session, o.WriteHold, o.SlowlogOver = w, seed, cmp.Or(o.WriteHold, writeHold), time.Hour
 	o.Memory = cmp.Or(o.Memory, budget.ForGateway(1<<30))
 	w.shared = New(w, o)
+	w.Carry = func(e wire.Errand, run func()) { w.leave(fmt.Sprintf("errand %v %v", e.To, e.Step), run) }
 	return w
 }
 

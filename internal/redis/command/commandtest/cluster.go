@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/txns"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -127,6 +128,8 @@ type Cluster struct {
 	// Intercept, if set before use, decides each call's result. It may wait, and
 	// may call apply once. It runs on a goroutine for each call.
 	Intercept func(call router.Call, apply func() router.Result) router.Result
+	// Carry, if set, is to run each errand later. Otherwise they race each other.
+	Carry func(e wire.Errand, run func())
 
 	// owners is the truth, and heard what a router would know of it. Splitting guards their changes.
 	owners, heard atomic.Pointer[cluster.Map]

@@ -135,5 +135,12 @@ func (c *Cluster) settle(id cluster.ShardID, txn *txns.Txn) {
 }
 
 func (c *Cluster) send(e wire.Errand) {
-	go c.run(router.Call{To: c.owners.Load().Start(e.To), Write: true, Body: e.Step, Done: func(router.Result) {}})
+	run := func() {
+		c.run(router.Call{To: c.owners.Load().Start(e.To), Write: true, Body: e.Step, Done: func(router.Result) {}})
+	}
+	if c.Carry != nil {
+		c.Carry(e, run)
+	} else {
+		go run()
+	}
 }
