@@ -1,4 +1,4 @@
-# After an outage, `PUBLISH` and `PUBSUB` miscount subscribers (open)
+# After an outage, `PUBLISH` and `PUBSUB` miscounted subscribers
 
 **Found by** a model tester, on real processes, on the way to 0.9. Release 0.8 does the same.
 
@@ -11,10 +11,11 @@ A bell that became overdue after that time still counts for `PUBLISH`, and makes
 
 A new replica has seen nothing, and a model tester saw dead gateways count again after each split, move and restart. So a split's child now inherits what its parent saw, and from format 7 any write that finds a bell dead marks it so.
 
-**Still open.** If no message or renewal has met a dead gateway's bell, a leader whose replica is under about 8 s old doubts it again, for up to five minutes after the death. To have the sweep mark bells would cost a pass over every exchange's shard each 15 s.
+A bell that no write had met was still doubted again after a restart. So from format 7 each renewal also moves an alarm, as keys have for their expiry events. When that is due, the sweep marks the bell, or in an outage looks again each second.
+A new leader looks for alarms if its shard has any lifetime.
 
 **What else was tried.** On paper, counting every bell again after a change of leader, which revives those of dead gateways. And holding a `PUBLISH` until the doubt is over, which fails messages for the sake of a count.
 
-**Cost.** A gateway that dies in an outage, or in the 15 s before it, counts for `PUBLISH` until about 6 s after it.
+**Cost.** A gateway that dies in an outage, or in the 15 s before it, counts for `PUBLISH` until about 6 s after it. A renewal changes two more rows.
 
-**Test.** `TestAnOutageUncountsNoSubscriber`, `TestAnOutageRevivesNoDeadSubscriber`, `TestAScriptAcrossShardsCountsASubscriberAfterAnOutage`, `outage_counts_no_subscriber.py` and `dead_gateway_counts_again.py`. `TestOpenBugARestartRevivesADeadSubscriberThatNoWriteHasMet` is expected to fail.
+**Test.** `TestAnOutageUncountsNoSubscriber`, `TestAnOutageRevivesNoDeadSubscriber`, `TestAScriptAcrossShardsCountsASubscriberAfterAnOutage`, `outage_counts_no_subscriber.py` and `dead_gateway_counts_again.py`. `TestARestartRevivesNoDeadSubscriberThatNoWriteHasMet` and `TestARestartRevivesNoSubscriberThatDiedUnderAnEarlierLeader` failed without the alarm.

@@ -100,3 +100,20 @@ func TestAWorkerThatWaitsForAnotherShardHoldsUpNoLine(t *testing.T) {
 		second.expect("*[$jobs $a]")
 	})
 }
+
+func TestAWaiterWhoseFirstLookIsSlowKeepsItsTurn(t *testing.T) {
+	var looked atomic.Bool
+	far := distant{commandtest.NewCluster(16), func(call router.Call) time.Duration {
+		if mentions(call, "jobs") && !looked.Swap(true) {
+			return time.Second
+		}
+		return 0
+	}}
+	withClients(t, far, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		first, second := dial().block("blmove jobs working left right 0"), dial().block("blpop jobs 0")
+		time.Sleep(2 * time.Second)
+		dial().block("rpush jobs a b")
+		first.expect("$a")
+		second.expect("*[$jobs $b]")
+	})
+}

@@ -149,12 +149,28 @@ func TestASplitRevivesNoDeadSubscriber(t *testing.T) {
 	})
 }
 
-func TestOpenBugARestartRevivesADeadSubscriberThatNoWriteHasMet(t *testing.T) {
+func TestARestartRevivesNoDeadSubscriberThatNoWriteHasMet(t *testing.T) {
 	afterADeath(t, func(s *depot) {
 		if s.stopAllFor(time.Second); s.ask("publish news x")[0] != "0" {
-			t.Skip("expected to fail: it counts again (journal/bugs/outage-counts-no-subscriber.md)")
+			t.Error("it counts again")
 		}
 	})
+}
+
+func TestARestartRevivesNoSubscriberThatDiedUnderAnEarlierLeader(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 20 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			inIdleDepot(t, 1, func(s *depot) {
+				s.subscribed("subscribe news")
+				s.gateways[1].process.pause(false)
+				s.stopAllFor(outage)
+				s.pass(25 * time.Second)
+				if s.stopAllFor(time.Second); s.ask("publish news x")[0] != "0" {
+					t.Error("it counts again")
+				}
+			})
+		})
+	}
 }
 
 func TestAConnectionsMessagesKeepTheirOrderThroughTheirGatewaysPause(t *testing.T) {

@@ -39,14 +39,27 @@ func (rec *record) alarmDue() cluster.Millis {
 	return rec.expiry
 }
 
+func alarmHead(x *request, at cluster.Millis, id ownerID, keyRow []byte) head {
+	return head{hash: rowHash(x.Span.Lo), class: stagedRows, name: append(append(alarmName(at), id[:]...), keyRow...)}
+}
+
+func removeAlarm(x *request, alarm head) {
+	if x.read(&alarm) == nil && alarm.size > 0 {
+		x.removeHead(&alarm)
+	}
+}
+
 // setAlarm stores one. A write's has a new id, and so needs no read. The sweep's have none, so that a key's alarms merge.
 func setAlarm(x *request, at cluster.Millis, id ownerID, keyRow []byte) {
 	at = min(at, x.Now.Add(longestAlarm))
-	h := head{hash: rowHash(x.Span.Lo), class: stagedRows, name: append(append(alarmName(at), id[:]...), keyRow...)}
+	h := alarmHead(x, at, id, keyRow)
 	if id == (ownerID{}) && x.read(&h) != nil {
 		return
 	}
 	h.kind, h.expiry = stringKind, at.Add(alarmLife)
+	if key := parseHead(keyRow); key.isBell() {
+		h.expiry = at.Add(bellLife)
+	}
 	putExcused(x, &h)
 	x.Alarm = cluster.Earliest(x.Alarm, at)
 }
@@ -82,17 +95,18 @@ func findAlarmed(x *request, s eval.Search, limit int) (f eval.Findings) {
 
 // resetAlarm removes the alarm by which some garbage was found, and sets the next if the key still needs one.
 func resetAlarm(x *request, g *eval.Garbage) {
-	if alarm := parseHead(g.Alarm); x.read(&alarm) == nil && alarm.size > 0 {
-		x.removeHead(&alarm)
-	}
+	removeAlarm(x, parseHead(g.Alarm))
 	if !x.Span.Contains(g.Row) {
 		return // it went with a split
 	}
 	key, due := parseHead(g.Row), x.Now
 	if !x.lockedOut(g.Row) && x.read(&key) == nil {
-		due = key.stored.alarmDue()
+		if due = key.stored.alarmDue(); key.isBell() {
+			judgeBell(x, &key)
+			return
+		}
 	}
-	if due != 0 && EventKinds(x.Notify)&expiredEvents != 0 {
+	if due != 0 && EventKinds(x.Notify)&expiredEvents != 0 || key.isBell() {
 		setAlarm(x, max(due, x.Now.Add(snooze)), ownerID{}, g.Row)
 	}
 }

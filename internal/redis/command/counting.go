@@ -1,6 +1,9 @@
 package command
 
 import (
+	"encoding/binary"
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -24,6 +27,29 @@ func excused(x *request, expiry cluster.Millis) bool {
 func (b *bell) noteDeath(x *request) {
 	if x.Writable && x.Format >= cluster.Format7 && b.exists() && !b.dead && overdueAt(b.expiry) <= x.Now && !excused(x, b.expiry) {
 		b.dead, b.changed = true, true
+	}
+}
+
+// moveAlarm is for a bell that is about to get another expiry. Its alarm has the sweep note a death that no other write meets.
+func (b *bell) moveAlarm(x *request, expiry cluster.Millis) {
+	if x.Format < cluster.Format7 {
+		return
+	}
+	row := b.appendKey(nil)
+	if b.exists() {
+		removeAlarm(x, alarmHead(x, overdueAt(b.expiry), ownerID{}, row))
+	}
+	if expiry > x.Now {
+		setAlarm(x, overdueAt(expiry), ownerID{}, row)
+	}
+}
+
+// judgeBell is for a bell whose alarm is due. One that an outage excuses is judged again later.
+func judgeBell(x *request, h *head) {
+	e := exchange{x: x, hash: h.hash}
+	b := e.bellOf(Listener(binary.BigEndian.Uint64(h.name[2:])))
+	if e.saveBells(); e.err == nil && b.exists() && !b.dead && excused(x, b.expiry) {
+		setAlarm(x, x.Now.Add(time.Second), ownerID{}, h.appendKey(nil))
 	}
 }
 

@@ -266,16 +266,7 @@ func (e *exchange) commit() error {
 	if e.err != nil {
 		return e.err
 	}
-	for _, b := range e.bells {
-		if b.changed {
-			if b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest); b.dead {
-				b.payload = codec.AppendUints(b.payload, b.serial, 1)
-			} else if b.serial != 0 {
-				b.payload = codec.AppendUints(b.payload, b.serial)
-			}
-			e.x.saveUntil(&b.head, b.expiry)
-		}
-	}
+	e.saveBells()
 	switch p := &e.patterns; {
 	case len(p.payload) > 0 && (e.outlast(p) || !bytes.Equal(p.payload, p.stored.payload)):
 		p.kind = stringKind
@@ -292,4 +283,17 @@ func (e *exchange) commit() error {
 		}
 	}
 	return nil
+}
+
+func (e *exchange) saveBells() {
+	for _, b := range e.bells {
+		if b.changed {
+			if b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest); b.dead {
+				b.payload = codec.AppendUints(b.payload, b.serial, 1)
+			} else if b.serial != 0 {
+				b.payload = codec.AppendUints(b.payload, b.serial)
+			}
+			e.x.saveUntil(&b.head, b.expiry)
+		}
+	}
 }

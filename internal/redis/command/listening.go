@@ -188,9 +188,12 @@ func listen(x *request, args Args) error {
 		e.trim(b.expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
 		e.tidy()
 	}
-	if b.kind, b.expiry, b.changed = stringKind, x.Now, true; stays {
-		b.expiry = x.Now.Add(bellLife)
+	expiry := x.Now
+	if stays {
+		expiry = x.Now.Add(bellLife)
 	}
+	b.moveAlarm(x, expiry)
+	b.kind, b.expiry, b.changed = stringKind, expiry, true
 	patterns := patternTable{e: e}
 	for at := 0; r.More() && x.exceeded() == nil; at++ {
 		var fits bool

@@ -45,6 +45,7 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 			b.deadline = b.since + block.Timeout
 		}
 		c.shared.blocked.Add(1)
+		c.shared.lines.Arrive(&b.seat)
 		if c.blocking = true; c.pipe.in.closed {
 			c.pipe.hangUp()
 		}
@@ -161,6 +162,9 @@ func (b *blocker) send(args command.Args, ifNil func()) {
 		if _, items, rest, _ := resp.Token(reply); items > 0 && b.block.First != nil {
 			key, _, _, _ := resp.Token(rest)
 			b.poppedLater = !bytes.Equal(key.Text, b.block.Waits[0].Key)
+		}
+		if isNil(reply) {
+			b.shared.lines.Missed(&b.seat)
 		}
 		return isNil(reply)
 	}, ifNil)

@@ -47,7 +47,7 @@ type Lines struct {
 	lines map[string]*line
 	// bytes counts each place in a line, and each line once more.
 	bytes   int
-	tickets uint64
+	tickets atomic.Uint64
 }
 
 // line is the clients that wait for one Key. It lasts as long as its watch.
@@ -97,6 +97,9 @@ func (s *Seat) CalledByFirst() bool {
 
 // New returns lines in which nobody waits.
 func New(o Options) *Lines { return &Lines{options: o, lines: map[string]*line{}} }
+
+// Arrive gives a seat its turn, which it otherwise gets as it first sits down.
+func (ls *Lines) Arrive(s *Seat) { s.ticket = ls.tickets.Add(1) }
 
 // Sight is what the lines know of all of some keys.
 type Sight struct {
@@ -148,8 +151,7 @@ func (ls *Lines) Sit(s *Seat) bool {
 		return false
 	}
 	if s.ticket == 0 {
-		ls.tickets++
-		s.ticket = ls.tickets
+		ls.Arrive(s)
 	}
 	for _, key := range s.Keys {
 		l, known := ls.lines[string(key.Body)]
@@ -186,6 +188,15 @@ func seatAt(e *list.Element) *Seat {
 // Leave takes a seat out of its lines, if it is in any. One that was called must not leave before
 // its command is on its way to the leader, or another would be called for the same thing.
 func (ls *Lines) Leave(s *Seat) { wake(ls.endTurn(s)) }
+
+// Missed says that a seat has found nothing for which it was called. Nobody behind it is called before the next watch, since it may have come too early.
+func (ls *Lines) Missed(s *Seat) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := s.caller.Load(); l != nil && l.turn == s {
+		l.things = 0
+	}
+}
 
 func (ls *Lines) endTurn(s *Seat) (called []*Seat) {
 	ls.mu.Lock()

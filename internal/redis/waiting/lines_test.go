@@ -27,3 +27,19 @@ func TestNoWaiterIsCalledThatCouldTakeAnEarlierOnesShare(t *testing.T) {
 		t.Error("the last was not called for the rest")
 	}
 }
+
+func TestAWaiterThatCameTooEarlyKeepsItsTurn(t *testing.T) {
+	ls := New(Options{Submit: func(...router.Call) {}, MaxBytes: 1 << 20})
+	var seats [2]*Seat
+	for i := range seats {
+		seats[i] = &Seat{Keys: []Key{{Body: []byte("jobs")}}, Takes: 1, Wake: func() {}}
+		ls.Sit(seats[i])
+	}
+	ls.call(ls.lines["jobs"], 2)
+	ls.Missed(seats[0])
+	ls.Leave(seats[0])
+	ls.Sit(seats[0])
+	if ls.call(ls.lines["jobs"], 2); !seats[0].Called() || seats[1].Called() {
+		t.Error("the second was called first")
+	}
+}

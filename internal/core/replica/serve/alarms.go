@@ -9,7 +9,7 @@ import (
 )
 
 // A pass over a large shard can take hours, which is too late to tell of an expiry. So while events are wanted,
-// writes leave alarms: rows in the order of their times, which name their keys. The sweep looks at those first.
+// writes leave alarms: rows in the order of their times, which name their keys. A listening gateway has one too. The sweep looks at those first.
 
 // alarms is what a leader knows of them.
 type alarms struct {

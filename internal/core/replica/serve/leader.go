@@ -53,7 +53,7 @@ func (l *Leader) Open() {
 	l.shard.clock.Skip(l.tip.Time)
 	l.sent.note(l.front.time) // for the writes that earlier leaders took
 	l.inheritTransactions()
-	if l.tip.Outbox.kinds() != 0 {
+	if l.tip.Outbox.kinds() != 0 || l.tip.NextExpiry != 0 { // since an alarm has an expiry
 		l.sweep.noteAlarm(1)
 	}
 	l.shard.RetryHeld()
