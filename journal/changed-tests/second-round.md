@@ -18,3 +18,10 @@ Two planted bugs were no longer caught, and have other catchers now. The plants 
 |---|---|---|
 | A poll that overlooks a prepare | The seeds. A client now hears of a write only once its locks have ended | The story `lock_stops_every_path` |
 | Transactions that wait for each other's locks, with no tickets | `TestContentionStarvesNobody`. Why it now passes was not traced | `TestTicketsEndRefusals` |
+
+Two more still fail the same test, but by a check that comes earlier. It was not shown that this change is the cause.
+
+| Plant | Had to fail by | May also fail by |
+|---|---|---|
+| Changes that are staged without locks | The order of scripts | A shard's count of bytes |
+| A backup takes an old copy for the lower half | Having each key once | Any check of a backup, such as reading its copy |

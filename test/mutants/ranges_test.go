@@ -29,7 +29,7 @@ func TestRangeMutants(t *testing.T) {
 			edit{"core/router/call.go", "serving(c.Hashes())\n", "serving(c.Hashes())\nif len(c.Body) > 10 && string(c.Body[5:10]) == \"_hear\" {\nto = r.routes.shards[r.Map().Root(to.id)]\n}\n"}},
 		"a backup leaves out the children": {simulated(backups, "each key once"),
 			edit{"ops/backup/tiling.go", "Children(shards[i], 0,", "Children(shards[i], 1,"}},
-		"a backup takes an old copy for the lower half": {simulated(backups, "each key once"),
+		"a backup takes an old copy for the lower half": {simulated(backups, ": a backup "),
 			edit{"ops/backup/tiling.go", "copied.Config.Depth)", "max(copied.Config.Depth, 1))"}},
 		"a restore's stream begins anew in each half": {catcher{"ops/backup", "^TestAWriteAppliesOnceThoughItsShardSplits", "were deleted"},
 			edit{stream, "(forebear == nil && !r.resumed", "(!r.resumed"}},
