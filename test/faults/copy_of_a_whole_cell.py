@@ -29,11 +29,7 @@ def story():
         m.node(copy, *m.place[name], at=at, seeds=",".join(addresses + [m.addresses(originals)]))
     need(CONTROL or within(60, lambda: m.healthy(seeds=",".join(addresses))), "the images did not elect")
     if "outage" in sys.argv:
-        m.kill(*originals)
-        for mark in glob.glob("/dev/shm/*/*"):
-            os.remove(mark)
-        for name in originals:
-            m.node(name, *m.place[name], at=m.address[name], seeds=m.addresses(originals))
+        m.cut_power(originals, {})
     expect_saved(m.client(), saved, 30, "before the cut heals")
 
     m.heal()

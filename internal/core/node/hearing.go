@@ -65,12 +65,25 @@ func (s *inquiry) unheardCells() (ids []cluster.CellID) {
 	for _, row := range s.cells.atlas {
 		mayHaveOne := mingled && row.Cell != s.Self().Cell && len(row.Pools) > 0
 		// An earlier release does not answer, but a later atlas may show that the cell has been upgraded. A vacant cell may have no machine left.
-		excused := (row.Readable < cluster.Format7 && s.cells.heardOther) || (row.Vacant && s.now.Mono-s.began >= askOtherCellsFor)
+		excused := (row.Readable < cluster.Format7 && s.cells.heardOther) || ((row.Vacant || s.staysAway(row.Cell)) && s.now.Mono-s.began >= askOtherCellsFor)
 		if mayHaveOne && !s.heard.cells[row.Cell] && !excused {
 			ids = append(ids, row.Cell)
 		}
 	}
 	return ids
+}
+
+// staysAway reports whether a cell was given up before this start, as a machine may be, and has not answered since.
+func (s *inquiry) staysAway(cell cluster.CellID) bool {
+	_, answers := s.heard.planners[cell]
+	return !answers && slices.Contains(s.away, cell)
+}
+
+// noteCellsAway has the disk follow the planner's word, once that has had the time to miss a cell again.
+func (s *inquiry) noteCellsAway() {
+	if !slices.Equal(s.away, s.cells.silent) && s.host.Format >= cluster.Format7 && s.now.Mono-s.began > 2*silentAfter*atlasInterval {
+		s.away, s.keeper.stale = slices.Clone(s.cells.silent), true
+	}
 }
 
 // meetLaterMachines notes those that the table and the atlas have gained since the start.

@@ -34,6 +34,8 @@ type identity struct {
 	OldDisk   bool        `cbor:",omitempty"`
 	SinceOld  []uint32    `cbor:",omitempty"`
 	Testimony testimony
+	// Away is as in inquiry. It needs Format7.
+	Away []cluster.CellID `cbor:",omitempty"`
 	// Anchor needs Format6.
 	Anchor *cluster.Anchor `cbor:",omitempty"`
 }
@@ -67,7 +69,7 @@ func (n *Node) identity() *identity {
 	return &identity{
 		Format: identityFormat, Self: n.Self(), Spec: n.spec, Machines: n.roster.ToStore(), Atlas: n.cells.atlas,
 		Founders: n.founding.founders, FirstStandbys: n.founding.standbys, Anchor: n.census.anchor,
-		Stop: n.inquiry.stop, OldDisk: n.inquiry.oldDisk, SinceOld: n.inquiry.sinceOld, Testimony: n.witness.current(),
+		Stop: n.inquiry.stop, OldDisk: n.inquiry.oldDisk, SinceOld: n.inquiry.sinceOld, Testimony: n.witness.current(), Away: n.inquiry.away,
 	}
 }
 

@@ -61,6 +61,8 @@ type inquiry struct {
 	// asking is true until the cell has had its say and every replica is admitted.
 	asking bool
 	heard  hearing
+	// away are the cells that had fallen silent while the node last took part. A start does not miss them.
+	away []cluster.CellID
 	// fromDisk means that the node was in the cluster before this run.
 	fromDisk bool
 
@@ -75,7 +77,7 @@ type inquiry struct {
 // openReplicas starts the replicas, and the inquiry.
 func (s *inquiry) openReplicas(id *identity, contents disk.Contents) error {
 	s.oldDisk, s.sinceOld, s.asking, s.heard, s.fromDisk = id.OldDisk, id.SinceOld, true, newHearing(s.roster.Peers()), true
-	s.began, s.nextProgress = s.now.Mono, s.now.Mono+progressInterval
+	s.began, s.nextProgress, s.away = s.now.Mono, s.now.Mono+progressInterval, id.Away
 	if id.Stop != nil && id.Stop.Mark.HeldBy(contents.Log) {
 		s.stop = id.Stop
 	}
@@ -161,6 +163,7 @@ func (s *inquiry) tick() time.Duration {
 		}
 	}
 	if !s.asking {
+		s.noteCellsAway()
 		return never
 	}
 	if now >= s.nextAsk {

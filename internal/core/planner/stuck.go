@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -56,6 +57,18 @@ func (s *shard) ailingVoters() (names []string) {
 	return names
 }
 
+// whatIsMissing says what may bring back a shard whose voters are unknown.
+func whatIsMissing(p *Planner) string {
+	const disks = "give any machine that has returned on an old or empty disk its later disk"
+	switch {
+	case slices.ContainsFunc(p.fleet.machines, func(m *machine) bool { return m.silent() && !m.Fenced }):
+		return "bring back the silent machines"
+	case p.homes > 1:
+		return "start any cell that is down, " + disks
+	}
+	return disks
+}
+
 func (p *Planner) whyStuck(s *shard) string {
 	if ailing := s.ailingVoters(); ailing != nil {
 		return fmt.Sprintf("the disks of %s are full or hung: mend them", strings.Join(ailing, ", "))
@@ -73,7 +86,7 @@ func (p *Planner) whyStuck(s *shard) string {
 	cause := "too few of its voters can vouch for their disks"
 	switch {
 	case !s.known():
-		cause, remedy = "no leader has reported it to this planner", "bring back the silent machines, or if that cannot be done"
+		cause, remedy = "no leader has reported it to this planner", whatIsMissing(p)+", or if that cannot be done"
 	case !s.quorate():
 		cause = "a majority of its voters do not answer"
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +94,17 @@ func TestALateReportFromBeforeASplitDisputesNoChild(t *testing.T) {
 	r.Observe(2, split)
 	if r.Observe(1, r.leads(2, 5, 1)); r.shard(1) == nil || r.halted() != nil {
 		t.Errorf("the shards %v are halted", r.halted())
+	}
+}
+
+func TestTheStatusBlamesSilentMachinesOnlyIfThereAreAny(t *testing.T) {
+	r := newRig(1)
+	r.wait(2 * stuckAfter)
+	if why := r.Status().Troubles[0].Why; strings.Contains(why, "silent machines") || !strings.Contains(why, "later disk") {
+		t.Errorf("while every machine answers: %s", why)
+	}
+	r.table[1].SilentSince = r.now
+	if r.SetMachines(r.table); !strings.Contains(r.Status().Troubles[0].Why, "silent machines") {
+		t.Errorf("beside a silent machine: %s", r.Status().Troubles[0].Why)
 	}
 }
