@@ -42,6 +42,8 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/replica/kinship.go", "case m.Era == k.era:", "case true:"}},
 		"the higher version of two that serve wins": {planned("TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged", "goes by version 30"),
 			edit{"core/planner/doubles.go", "return apart(p, s, r) || ", "return "}},
+		"a dead cell is missed for ever": {simulated("TestAStartDoesNotMissACellThatWasGivenUpBeforeIt", "waits for a dead cell"),
+			edit{"core/node/hearing.go", "return !answers && ", "return !answers && false && "}},
 		"a shutdown crowds a zone": {simulated("TestAShutdownInALoopOutlastsAZone", "a shard stays down"),
 			edit{"core/membership/linger.go", "return conditions[voter].Lingering && ", "return false && "}},
 		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "a client saw an error"),

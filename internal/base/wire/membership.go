@@ -62,7 +62,7 @@ func (p *Pong) Reading(h *Header) (r cluster.Reading, ok bool) {
 type AdmittedReplica struct {
 	Shard   cluster.ShardID `cbor:"1,keyasint,omitempty"`
 	Version uint64          `cbor:"2,keyasint,omitempty"`
-	Era     cluster.Era     `cbor:"3,keyasint,omitempty"`
+	History cluster.History `cbor:"3,keyasint,omitzero"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

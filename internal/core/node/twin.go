@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 // A process that a twin has outbid sets its data aside, which cannot be taken back. What it knew
@@ -53,8 +54,18 @@ func (r *rivalry) notePong(from cluster.NodeID, pong *wire.Pong) {
 // One of another era may be of another history.
 func (r *rivalry) canCarry(id cluster.NodeID, own wire.AdmittedReplica) bool {
 	return slices.ContainsFunc(r.admitted[id], func(a wire.AdmittedReplica) bool {
-		return a.Shard == own.Shard && a.Era == own.Era && a.Version >= own.Version
+		return a.Shard == own.Shard && a.History.Era() == own.History.Era() && a.Version >= own.Version
 	})
+}
+
+// disproves reports whether this node's disk shows another's replica to be of a former self. It is then needed even before it is admitted.
+func (r *rivalry) disproves() bool {
+	for _, theirs := range r.admitted {
+		if slices.ContainsFunc(theirs, func(a wire.AdmittedReplica) bool { return replica.Disproves(r.host.Replica(a.Shard), &a.History) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // outbid reports whether the node is deciding. It takes no requests meanwhile, since it may be part of a copy of its cell.
@@ -127,7 +138,7 @@ func (r *rivalry) tick() time.Duration {
 		r.roster.Outbid(r.twin)
 		r.answered, r.admitted = nil, nil
 		return never
-	case twinAnswers && !r.host.Needed(r.canCarry):
+	case twinAnswers && !r.host.Needed(r.canCarry) && !r.disproves():
 		r.err = fmt.Errorf("%w, at %s", ErrTwin, r.twin.Addr)
 	case r.now.Mono >= r.nextAsk:
 		r.nextAsk = r.now.Mono + askAgainAfter

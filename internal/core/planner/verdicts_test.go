@@ -108,3 +108,11 @@ func TestTheStatusBlamesSilentMachinesOnlyIfThereAreAny(t *testing.T) {
 		t.Errorf("beside a silent machine: %s", r.Status().Troubles[0].Why)
 	}
 }
+
+func TestOpenBugBelowFormat7TheHigherVersionWinsBetweenCells(t *testing.T) {
+	cells := newThreeCells()
+	if cells.talk(15, [3]uint64{30, 12}); cells[0].halted() == nil {
+		t.Skip("expected to fail: with no revival listed, a former self in another cell passes for the later stage (journal/bugs/former-self-wins.md)")
+	}
+	t.Error("the bug no longer shows: make this a plain test")
+}

@@ -67,7 +67,7 @@ func (k *kinship) accepts(r *Replica, m *wire.ShardMessage) bool {
 
 func (k *kinship) place(r *Replica, other cluster.History) bool {
 	own := r.state.Config.History()
-	if !own.MayHaveParted(other) && !other.Contradicts(own, r.Applied()) && (knowsEra(r, other.Era()) || !k.holdsOut(r)) {
+	if !own.MayHaveParted(other) && !Disproves(r, &other) && (knowsEra(r, other.Era()) || !k.holdsOut(r)) {
 		k.placed = other.Era()
 		return true
 	}
@@ -76,6 +76,15 @@ func (k *kinship) place(r *Replica, other cluster.History) bool {
 		r.leader.reconsider()
 	}
 	return false
+}
+
+// Disproves reports whether what a replica has applied shows a history to be a former self. Either may be nil.
+func Disproves(r *Replica, other *cluster.History) bool {
+	if r == nil || other == nil {
+		return false
+	}
+	own := r.state.Config.History()
+	return other.Yields(own) || (!own.Yields(*other) && other.Contradicts(own, r.Applied()))
 }
 
 // knowsEra reports whether a replica's own history has an era, if only in its log.

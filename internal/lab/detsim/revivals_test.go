@@ -160,6 +160,25 @@ func (s *stage) divergent() *replica.Replica {
 	return nil
 }
 
+// splitAt has the shards that some machines lead come to some versions, and then split.
+func (s *stage) splitAt(versions map[cluster.ShardID]uint64, machines []*machine) {
+	for range 300 {
+		for _, m := range machines {
+			for _, r := range m.node.Replicas() {
+				c := r.Config()
+				order := &wire.Order{Action: wire.Prefer, Shard: r.Shard(), Version: c.Version, Replica: c.Members[1].ID}
+				if c.Version >= versions[r.Shard()] {
+					order.Action = wire.SplitShard
+				}
+				if s.reachedIf(c.Depth > 0, cellRestored); r.Leads() && c.Depth == 0 {
+					s.operator.send(m, order)
+				}
+			}
+		}
+		s.pass(100 * time.Millisecond)
+	}
+}
+
 // outgrowTheShard has former selves pass their shards' versions and split, while they are cut off with a gateway that learns of that.
 func (s *stage) outgrowTheShard(taken *snapshots) {
 	s.endTraffic()
@@ -168,21 +187,7 @@ func (s *stage) outgrowTheShard(taken *snapshots) {
 		versions[shard] = s.ledger(shard).newest().Version + 5
 	}
 	s.reviveFor(taken, func() {
-		for range 300 {
-			for _, m := range taken.of {
-				for _, r := range m.node.Replicas() {
-					c := r.Config()
-					order := &wire.Order{Action: wire.Prefer, Shard: r.Shard(), Version: c.Version, Replica: c.Members[1].ID}
-					if c.Version >= versions[r.Shard()] {
-						order.Action = wire.SplitShard
-					}
-					if s.reachedIf(c.Depth > 0, cellRestored); r.Leads() && c.Depth == 0 {
-						s.operator.send(m, order)
-					}
-				}
-			}
-			s.pass(100 * time.Millisecond)
-		}
+		s.splitAt(versions, taken.of)
 	})
 	for _, m := range s.running() {
 		if slices.ContainsFunc(m.node.Replicas(), func(r *replica.Replica) bool { return r.Config().Depth > 0 }) {
@@ -255,7 +260,7 @@ func (s *stage) copyCell(taken *snapshots, meanwhile func(s *stage, originals, c
 	for i, m := range taken.of {
 		twins = append(twins, s.addTwin(m, taken.images[i]))
 	}
-	mend := s.sever(hostsOf(twins)...)
+	mend := s.sever(append(hostsOf(twins), &s.operator.host)...)
 	s.unobserved, s.seeds.fixed, s.seeds.only = true, []string{twins[0].facts.Addr, twins[1].facts.Addr, taken.of[0].facts.Addr}, true
 	s.cutPowerOf(twins)
 	s.reachedIf(slices.ContainsFunc(twins, func(m *machine) bool { return m.node.Stats().Leaders > 0 }), cellRestored)
@@ -281,7 +286,13 @@ func TestACopyOfAWholeCellGivesWayOnContact(t *testing.T) {
 	for name, meanwhile := range map[string]func(s *stage, originals, copies []*machine){
 		"at once":              func(*stage, []*machine, []*machine) {},
 		"after its power loss": func(s *stage, _, copies []*machine) { s.cutPowerOf(copies) },
-		"after the cell's":     func(s *stage, originals, _ []*machine) { s.cutPowerOf(originals) },
+		"after it has split":   func(s *stage, _, copies []*machine) { s.splitAt(map[cluster.ShardID]uint64{0: 20, 1: 20}, copies) },
+		"after the cell's rolling restart": func(s *stage, originals, _ []*machine) {
+			for i := range originals {
+				s.cutPowerOf(originals[i : i+1])
+			}
+		},
+		"after the cell's": func(s *stage, originals, _ []*machine) { s.cutPowerOf(originals) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -292,5 +303,52 @@ func TestACopyOfAWholeCellGivesWayOnContact(t *testing.T) {
 				afterReplacing(w, 0).copyCell(taken, meanwhile)
 			})
 		})
+	}
+}
+
+func TestAStartDoesNotMissACellThatWasGivenUpBeforeIt(t *testing.T) {
+	tellRevival(t, cellRestored, inFirstCell(func(s *stage) {
+		s.endTraffic()
+		first, added := s.inCell(0), s.inCell(1)
+		for _, m := range added {
+			s.crash(m)
+		}
+		s.pass(30 * time.Second)
+		for range 2 {
+			s.cutPowerOf(first)
+			s.mustServe("a shard waits for a dead cell", 20*time.Second, s.near, s.key, s.key.read)
+		}
+		s.reached[cellRestored]++
+		for _, m := range added {
+			s.boot(m)
+		}
+	}))
+}
+
+// The originals have all just lost power, so none of them is admitted when the two sides meet.
+func TestOpenBugACopyOfACellMeetsItAsItStarts(t *testing.T) {
+	onlyWithAllSeeds(t)
+	t.Parallel()
+	for seed := range uint64(96) {
+		var failure any
+		inFleet(t, 95-seed, 6, 1, 4, func(w *world) {
+			w.setup.onDemand, w.setup.profile, w.setup.copyTime, w.promisesOnly = 0, scripted, 100*time.Millisecond, true
+			w.foundAndSettle()
+			w.startTraffic()
+			w.pass(10 * time.Second)
+			taken := snapshot(w.running())
+			defer func() { failure = recover() }()
+			afterReplacing(w, 0).copyCell(taken, func(s *stage, originals, _ []*machine) {
+				for _, m := range originals {
+					s.restartNow(m)
+				}
+			})
+			w.heal()
+			w.useEveryKey()
+			w.checkHistory()
+		})
+		if failure != nil {
+			t.Skipf("expected to fail (journal/bugs/copy-of-a-whole-cell.md): seed %d: %.80v", 95-seed, failure)
+		}
 	}
 }

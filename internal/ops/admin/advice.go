@@ -22,8 +22,12 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 	if s.Stuck > 0 && len(s.Troubles) > 0 && !slices.ContainsFunc(s.Troubles, func(t wire.Trouble) bool { return t.Command != "" }) {
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. The worst shards say why.", s.Stuck, s.Shards.Total))
 	} else if s.Stuck > 0 {
-		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. Bring back the silent machines. If that cannot be done, or does not help, "+
-			"run `%s`, first with --dry-run.", s.Stuck, s.Shards.Total, wire.RecoverCommand))
+		remedy := "Every machine answers, so give any that has returned on an old or empty disk its later disk"
+		if slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return m.Silent && !m.Fenced }) || slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Silent() }) {
+			remedy = "Bring back the silent machines"
+		}
+		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. %s. If that cannot be done, or does not help, "+
+			"run `%s`, first with --dry-run.", s.Stuck, s.Shards.Total, remedy, wire.RecoverCommand))
 	}
 	for _, cell := range s.Cells {
 		if cell.Silent() && slices.Contains(heard, cell.Cell) {
