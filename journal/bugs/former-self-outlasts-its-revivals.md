@@ -1,4 +1,4 @@
-# A former self still wins once its first revival has left the list (open)
+# A former self still wins once its first revival has left the list
 
 **Found by** a model tester of the [fix for former selves](former-self-wins.md), on real processes.
 
@@ -6,8 +6,11 @@
 
 **Cause.** By reading: a configuration keeps only its last revivals. If all of those are from later versions than the true shard has, that one looks like an earlier stage of the same history, and the higher version wins.
 
-**Fix.** None.
+**Fix.** A full list that shares nothing with an earlier version no longer passes for its successor (`History.HasForgotten`). Such a history removes, replaces and leads no replica of that version, and a gateway keeps its route.
+When two groups serve one shard, the planner has the earlier one change its configuration (`planner/doubles.go`). A deposed leader cannot. If it can, both are halted. That needs no list, so within a cell it holds below format 7 too.
 
-**What else was tried.** The list grew from four to eight, and histories that provably differ now halt. That passed six restarts. With ten, the check failed as before in its one run. Left to try: an earlier stage cannot have a leader with a live majority beside a later one, so a planner that sees both could halt them.
+**What else was tried.** The list grew from four to eight. That passed six restarts, and failed with ten.
 
-**Test.** `former_self_outlasts_four_revivals.py`.
+**Cost.** Both sides halt until one is stopped. A machine that is away while all its shard's other voters restart together eight times keeps its replica until an operator empties it, as the status advises. Rolling restarts no longer count.
+
+**Test.** `former_self_outlasts_four_revivals.py`, with `former_self_restarts_six_times.py` and `true_shard_restarts_often.py`. `TestAHistoryThatHasForgottenWhereItCameFromSucceedsNobody`, and `TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged` with a plant.

@@ -6,11 +6,14 @@
 
 **Cause.** Since that fix, such a claim waits for most of the table on its disk, and for each cell that its shards can move to.
 
-**Fix.** A claim no longer waits for most of its own table. Its witnesses stand for the machines that answered at the stop, and most of those must grant it anyway. There is none for the absent cell.
+**Fix.** A claim no longer waits for most of its own table. Its witnesses stand for the machines that answered at the stop, and most of those must grant it anyway. A node also stores which cells its planner has long missed, and a start waits only 10 s for those, as it does not wait for machines that were given up (`TestAStartDoesNotMissACellThatWasGivenUpBeforeIt`). Snapshots that were taken while a cell was silent do not miss it either.
+There is none for a cell that answered until the stop.
 
 **What was tried.** On paper, not waiting for another cell. The nodes see just what they would on images of that stop, after their shards have moved there. The simulation shows stale reads for that, with the plant "witnesses on old disks are enough".
 
 The simulation can draw the like after a power loss. In one seed an added cell lost 7 of 9 machines before it, and no shard of the first cell elected. Its judge does not allow for that wait, so such a seed fails.
+
+A machine's id or a file's inode would show a copied folder, but a volume that is rolled back in place is the same bit for bit. So any rule that ends this wait lets such a volume serve overwritten values.
 
 **Cost.** The shards wait for the absent machines, or for `recover`.
 

@@ -16,4 +16,4 @@ The fleet has five spot machines in five pools, so each holds every shard throug
 The faults, waits and checks are unchanged. Both old disks now have all 64 shards, where they had as few as eleven.
 
 A model reader who had not written the change found the cause well supported, and the checks equal. But the test covers less of what it met by chance: no anchor is imaged, and no spot replica moves during either power loss.
-It still lacks a round on six machines without images, and a story in which the shard waits, serves nothing wrong, and is recovered.
+Two checks of `test/faults` have those, outside CI: `power_lost_during_moves.py`, and `voter_missing_from_an_old_disk.py`, in which the shard waits, serves nothing wrong, and is recovered.
