@@ -91,11 +91,6 @@ func (h History) HasForgotten(earlier History) bool {
 	return len(h.Revivals) >= MaxRevivals && h.Version > earlier.Version && earlier.Version != 0 && !h.tracesBackWith(earlier) && !h.RecoveredApart(earlier)
 }
 
-// MayHaveParted reports whether two histories are shown to be two, or can no longer be shown to be one.
-func (h History) MayHaveParted(other History) bool {
-	return h.parted(other) || h.HasForgotten(other) || other.HasForgotten(h)
-}
-
 // Revive adds a revival to a configuration that is about to be proposed. It sets From, and keeps First only if there is no other.
 func (c *Config) Revive(r Revival) {
 	kept := c.Revivals[max(len(c.Revivals)+1-MaxRevivals, 0):]
@@ -124,7 +119,7 @@ func (h History) Yields(to History) bool {
 
 // Disputes reports whether two histories have parted, and nothing proves which is the former self.
 func (h History) Disputes(other History) bool {
-	return h.parted(other) && !h.Yields(other) && !other.Yields(h)
+	return h.Parted(other) && !h.Yields(other) && !other.Yields(h)
 }
 
 // Undecided reports whether neither of two histories may be given up for the other.
@@ -132,7 +127,8 @@ func (h History) Undecided(other History) bool {
 	return h.Disputes(other) || h.HasForgotten(other) || other.HasForgotten(h)
 }
 
-func (h History) parted(other History) bool {
+// Parted reports whether two histories are shown to be two.
+func (h History) Parted(other History) bool {
 	parts := func(a, b History) bool {
 		_, unknown := a.unknownTo(b)
 		return unknown || (a.Depth > b.Depth && a.Version <= b.Version && a.Version != 0)

@@ -68,7 +68,7 @@ func TestHistoriesThatPartedUnlistedAreOnlyDisputed(t *testing.T) {
 func TestAHistoryThatHasForgottenWhereItCameFromSucceedsNobody(t *testing.T) {
 	shard, stages := History{Version: 9}, goOn(Config{Version: 7}, 50, 0, 0, 51, 52, 53, 54, 55, 56, 57, 58, 59)
 	for _, former := range stages {
-		if h := former.History(); h.Yields(shard) == h.Undecided(shard) || !shard.MayHaveParted(h) {
+		if h := former.History(); h.Yields(shard) == h.Undecided(shard) {
 			t.Errorf("%+v passes for a later stage", h)
 		}
 	}

@@ -94,7 +94,7 @@ type Stray struct {
 	Votes bool `cbor:",omitempty"`
 	// Homeless is its size, if its machine is doomed and every other has refused to salvage it.
 	Homeless int64 `cbor:",omitempty"`
-	// History is that of its configuration. Earlier releases give none.
+	// History is that of its configuration. In a planner's verdict it is its shard's, if that has forgotten it. Earlier releases give none.
 	History *cluster.History `cbor:",omitempty"`
 	// Depth is its shard's, in a planner's verdict. A release that skips it drops the rows of children too.
 	Depth cluster.Depth `cbor:",omitempty"`

@@ -146,10 +146,7 @@ func (p *Planner) whyKept(s *shard) string {
 	for _, m := range p.keepersOf(s) {
 		names = append(names, m.name())
 	}
-	if slices.Sort(names); len(s.config.Skipped) == 0 {
-		return fmt.Sprintf("all its voters have restarted too often to tell whether the copies on %s are only old: empty those machines if they were away, or stop the others if they run on snapshots",
-			strings.Join(names, ", "))
-	}
+	slices.Sort(names)
 	return fmt.Sprintf("`recover` rebuilt it without knowing of the copies on %s, which may have saved writes that it lacks: stop the machines of the history that you give up",
 		strings.Join(names, ", "))
 }

@@ -87,7 +87,7 @@ func (p *Planner) Observe(from cluster.NodeID, r *wire.Report) *wire.ReportAck {
 // mayDelete keeps a stray while its shard takes no writes, or has no copy that lasts: a recovery may need it.
 func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 	s := p.shard(stray.Shard)
-	if s != nil && stray.History != nil && (s.config.History().Yields(*stray.History) || s.config.History().Undecided(*stray.History)) {
+	if s != nil && stray.History != nil && (s.config.History().Yields(*stray.History) || s.config.History().Disputes(*stray.History) || stray.History.HasForgotten(s.config.History())) {
 		return false
 	}
 	if p.Court.doubleOf(stray.Shard) != nil || (s != nil && stray.Replica == cluster.Salvaged && s.needsSpareOn(on)) {
@@ -98,6 +98,9 @@ func mayDelete(p *Planner, stray wire.Stray, on *machine) bool {
 
 // verdictOn names the splits that a stray may have missed. The verdict is not on those children, unless a recovery has done without it.
 func verdictOn(p *Planner, stray wire.Stray) wire.Stray {
+	if known := historyOf(p, stray.Shard); stray.History != nil && known.HasForgotten(*stray.History) {
+		stray.History = &known
+	}
 	c := &p.shard(stray.Shard).config
 	stray.Depth = c.Depth
 	if c.Rebuilt() {
@@ -135,7 +138,7 @@ func (p *Planner) observeStray(from *machine, stray wire.Stray) {
 		p.Neighbours.noteStray(from, stray)
 		return
 	}
-	if s.config.Foreign(stray.Replica) || (stray.History != nil && s.config.History().HasForgotten(*stray.History)) {
+	if s.config.Foreign(stray.Replica) {
 		p.noteKeeper(s, from)
 	}
 	if stray.Waits > 0 {

@@ -14,6 +14,8 @@ import (
 // ledWithin is far longer than an election takes, or a restarted replica's search for its leader.
 const ledWithin = 10 * time.Second
 
+func latelyLed(r *Replica) bool { return r.election.lead != 0 || r.now()-r.election.since < ledWithin }
+
 // outlives reports whether a replica id is from after a recovery that this replica's own history has survived:
 // it has lately had a leader, and has a majority that answers, is not fenced and has not gone over to that recovery.
 func (r *Replica) outlives(id cluster.ReplicaID) bool {
@@ -25,8 +27,7 @@ func (r *Replica) outlives(id cluster.ReplicaID) bool {
 		p := r.host.Roster.Get(node)
 		return !p.Silent() && !p.Fenced && !slices.Contains(r.rebuiltOn, node)
 	}
-	led := r.election.lead != 0 || r.now()-r.election.since < ledWithin
-	return led && c.Quorum(c.Select(func(m *cluster.Member) bool { return stays(m.Node) }))
+	return latelyLed(r) && c.Quorum(c.Select(func(m *cluster.Member) bool { return stays(m.Node) }))
 }
 
 // defies reports whether to ignore a removal by the replica with an id on a node.

@@ -16,6 +16,8 @@ import (
 type kinship struct {
 	// era is the configuration's, and placed another that has been shown to be of the same history.
 	era, placed cluster.Era
+	// joined is that of a history which it follows, though that has forgotten this configuration.
+	joined cluster.Era
 	// alike were last heard in the same era, and need not be told how it came about.
 	alike []cluster.ReplicaID
 	// heldOutSince is when it first put off what may be a copy's word, or zero.
@@ -30,7 +32,7 @@ type kinship struct {
 func (k *kinship) onConfig(c *cluster.Config) {
 	era := c.History().Era()
 	alike := slices.DeleteFunc(k.alike, func(id cluster.ReplicaID) bool { return era != k.era || c.Member(id) == nil })
-	*k = kinship{era: era, alike: alike, rival: k.rival}
+	*k = kinship{era: era, alike: alike, rival: k.rival, joined: k.joined}
 }
 
 // sign names the era on a message, and the whole history for a receiver that may not know it.
@@ -67,15 +69,28 @@ func (k *kinship) accepts(r *Replica, m *wire.ShardMessage) bool {
 
 func (k *kinship) place(r *Replica, other cluster.History) bool {
 	own := r.state.Config.History()
-	if !own.MayHaveParted(other) && !Disproves(r, &other) && (knowsEra(r, other.Era()) || !k.holdsOut(r)) {
-		k.placed = other.Era()
+	if !own.Parted(other) && !outlasts(r, &other) && !Disproves(r, &other) && (knowsEra(r, other.Era()) || !k.holdsOut(r)) {
+		if k.placed = other.Era(); other.HasForgotten(own) {
+			k.joined = k.placed
+		}
 		return true
 	}
-	k.rival, k.challenged = &other, k.challenged || other.GoesOnFrom(own)
+	k.rival, k.challenged = &other, k.challenged || other.GoesOnFrom(own) || other.HasForgotten(own)
 	if r.leader != nil {
 		r.leader.reconsider()
+	} else if outlasts(r, &other) {
+		r.election.questionLeader()
 	}
 	return false
+}
+
+// outlasts reports whether a history has forgotten if it came from a replica's own, and that may still have a majority.
+// One that has long found no leader was most likely just away, and a rescue may need its machine.
+func outlasts(r *Replica, other *cluster.History) bool {
+	if joined := r.kinship.joined; other == nil || (joined != 0 && other.Has(joined)) {
+		return false
+	}
+	return other.HasForgotten(r.state.Config.History()) && r.state.Life&blankBit == 0 && latelyLed(r)
 }
 
 // Disproves reports whether what a replica has applied shows a history to be a former self. Either may be nil.
@@ -105,7 +120,7 @@ func (k *kinship) holdsOut(r *Replica) bool {
 
 // resists reports whether another history may not remove or replace a replica.
 func resists(r *Replica, other cluster.History) bool {
-	if own := r.state.Config.History(); own.MayHaveParted(other) {
+	if own := r.state.Config.History(); own.Parted(other) {
 		return other.Yields(own) || (!own.Yields(other) && r.state.Life&blankBit == 0)
 	}
 	return !r.kinship.place(r, other)

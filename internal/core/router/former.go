@@ -1,6 +1,8 @@
 package router
 
 import (
+	"slices"
+
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
@@ -16,7 +18,9 @@ func (d *directory) believe(route *wire.Route) bool {
 		// The router may have heard of a split without its configuration, so a greater depth of its own proves nothing.
 		s, told := d.shards[part.Shard], route.History()
 		known := cluster.History{Version: s.epoch, Revivals: s.revivals, Recovery: s.recovery, Depth: min(s.depth, route.Depth)}
-		if disputed := told.Undecided(known); told.Yields(known) || (disputed && !d.allRefused(s)) {
+		// A route that has only forgotten the router's own is the later one, unless it is of other machines altogether.
+		apart := !slices.ContainsFunc(route.Voters, func(id cluster.NodeID) bool { return slices.Contains(s.voters[:], id) })
+		if disputed := told.Disputes(known) || (apart && told.HasForgotten(known)); told.Yields(known) || (disputed && !d.allRefused(s)) {
 			return false
 		} else if known.Yields(told) || (disputed && route.Epoch > s.epoch) {
 			former = append(former, s)

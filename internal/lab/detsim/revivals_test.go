@@ -352,3 +352,27 @@ func TestOpenBugACopyOfACellMeetsItAsItStarts(t *testing.T) {
 		}
 	}
 }
+
+func TestMachinesThatMissMoreRevivalsThanAreListedCatchUp(t *testing.T) {
+	for _, restart := range []bool{true, false} {
+		tellRevival(t, cellRestored, func(w *world) {
+			s, all := afterReplacing(w, 0), w.running()
+			s.endTraffic()
+			mend := s.sever(hostsOf(all[4:])...)
+			for range cluster.MaxRevivals + 2 {
+				for _, m := range all[:4] {
+					s.kill(m)
+				}
+				for _, m := range all[:4] {
+					s.boot(m)
+				}
+				s.pass(2 * time.Second)
+			}
+			if mend(); restart {
+				s.cutPowerOf(all[4:])
+			}
+			s.awaitHealth("after their return", 40*time.Second)
+			s.reached[cellRestored]++
+		})
+	}
+}

@@ -23,7 +23,8 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. The worst shards say why.", s.Stuck, s.Shards.Total))
 	} else if s.Stuck > 0 {
 		remedy := "Every machine answers, so give any that has returned on an old or empty disk its later disk"
-		if slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return m.Silent && !m.Fenced }) || slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Silent() }) {
+		if len(s.Machines) == 0 || slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return m.Silent && !m.Fenced }) ||
+			slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Silent() }) {
 			remedy = "Bring back the silent machines"
 		}
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. %s. If that cannot be done, or does not help, "+
