@@ -28,7 +28,8 @@ var ErrTwin = errors.New("another process is running as this node, from a copy o
 // rivalry is a node's decision whether to give way to its twin.
 type rivalry struct {
 	*site
-	twin cluster.Machine
+	cells *cells
+	twin  cluster.Machine
 	// answered has the machines that have answered a ping sent since began, and the node's own
 	// id if the twin has. It is nil while there is nothing to decide.
 	answered map[cluster.NodeID]bool
@@ -89,6 +90,12 @@ func (r *rivalry) answerByAddress(ping *wire.Ping) {
 	if ping.ReplyTo == "" {
 		return
 	}
+	for _, theirs := range ping.Admitted {
+		replica.NoteRival(r.host.Replica(theirs.Shard), theirs.History)
+	}
+	if slices.ContainsFunc(ping.Admitted, func(a wire.AdmittedReplica) bool { return r.cells.disproved.Has(a.History) }) {
+		r.out.Control(cluster.Contact{Addr: ping.ReplyTo}, &wire.AtlasNews{Cell: r.Self().Cell, Rows: r.cells.atlas, Silent: r.cells.silent})
+	}
 	pong := &wire.Pong{Cell: r.Self().Cell, Sent: ping.Sent}
 	if r.answered == nil { // or it may be about to give way itself
 		pong.Admitted = r.host.Admitted()
@@ -142,7 +149,7 @@ func (r *rivalry) tick() time.Duration {
 		r.err = fmt.Errorf("%w, at %s", ErrTwin, r.twin.Addr)
 	case r.now.Mono >= r.nextAsk:
 		r.nextAsk = r.now.Mono + askAgainAfter
-		ping := &wire.Ping{Sent: r.now.Mono, ReplyTo: self.Addr}
+		ping := &wire.Ping{Sent: r.now.Mono, ReplyTo: self.Addr, Admitted: r.host.Admitted()}
 		for _, p := range r.roster.Known() {
 			switch {
 			case p.Gone: // the others are asked again, since their replicas may have caught up

@@ -75,13 +75,26 @@ func (k *kinship) place(r *Replica, other cluster.History) bool {
 		}
 		return true
 	}
-	k.rival, k.challenged = &other, k.challenged || other.GoesOnFrom(own) || other.HasForgotten(own)
+	NoteRival(r, other)
+	return false
+}
+
+// NoteRival takes a history that a replica, which may be nil, does not act on. Its leader tries to disprove it, unless it may be a mere stage of its own.
+func NoteRival(r *Replica, other cluster.History) {
+	if r == nil {
+		return
+	}
+	k, own := &r.kinship, r.state.Config.History()
+	claims := other.GoesOnFrom(own) || other.HasForgotten(own)
+	if !claims && !own.Parted(other) && !Disproves(r, &other) {
+		return
+	}
+	k.rival, k.challenged = &other, k.challenged || claims
 	if r.leader != nil {
 		r.leader.reconsider()
 	} else if outlasts(r, &other) {
 		r.election.questionLeader()
 	}
-	return false
 }
 
 // outlasts reports whether a history has forgotten if it came from a replica's own, and that may still have a majority.
