@@ -33,6 +33,7 @@ So a rule either applies the first one's B or refuses every retry on that connec
 and go-redis and redis-py send the whole pipeline again, which also applies its served writes twice. Every other caller on a shared connection would get a lost connection, as bad as `UNKNOWN`, for one clean refusal.
 
 **What is left.** A client that pauses between two commands of a pipeline: for 250 ms, or at all if it has sent under 4 KiB at once. And one that writes whole commands more slowly than the gateway reads them, 256 large pieces in a row or with a lead of 250 ms, as a shared connection does.
+Valkey too runs a write behind one that it has refused (`behind_failed_write_as_on_valkey.py`).
 
 **Cost.** Callers that share a connection share its bans: for every tag, if a refused command's tags are unknown. A connection keeps a ban for as long as it fills half of its link, or never pauses for a millisecond at over 16 MB/s.
 A write that fails at once in a pipeline of 4 KiB or more is answered 250 ms later, as are the commands behind it, and up to 0.5 s later while input goes on. A lone command's failure does not wait.

@@ -1,4 +1,4 @@
-# A newcomer took a waiter's job, and waiters got theirs out of order (open in part)
+# A newcomer took a waiter's job, and waiters got theirs out of order
 
 **Found by** a model tester, on real processes, on the way to 0.9. Release 0.8 does the same.
 
@@ -8,8 +8,9 @@
 
 **Fix.** A command goes behind the others if anybody waits for one of its keys, or has been called for it. A waiter is called only once the one before it has sent its try.
 
-**What is left.** A second model tester found that a try across tags is still overtaken by the next waiter's in 2 to 10% of rounds. Both get a job. To await each such try's reply would mend it, but a gateway would then serve one such waiter in each few round trips. That was not tried.
+**The second fix.** Another model tester found that a try across tags was still overtaken by the next waiter's in 2 to 10% of rounds. Such a try now keeps the turn until it is answered, which alone changed little.
+Nor did giving a waiter its place as it comes, and not after its first look. The swaps ended once a try that finds nothing called nobody behind it until the next watch. By reading, such a try can come before the job can be read.
 
-**Cost.** Waiters for one push are woken in turn, and not at once. Their tries are still under way together. A command with one awaited key learns of its other keys by a watch, which is one round trip more.
+**Cost.** Waiters for one push are woken in turn, and not at once. Tries on one tag are still under way together, but those across tags go one at a time for each key and gateway, which was not measured. A command with one awaited key learns of its other keys by a watch, which is one round trip more.
 
-**Test.** `TestANewcomerLeavesTheJobToAWaiterThatHasBeenCalled` and `TestWaitersThatAreCalledTogetherGetTheirJobsInOrder` failed before. `newcomer_takes_a_waiters_job.py`. `TestASlowTryAcrossTagsKeepsItsTurn` has a case across tags that holds, and `waiters_across_tags_swap_jobs.py` what is left.
+**Test.** `TestANewcomerLeavesTheJobToAWaiterThatHasBeenCalled` and `TestWaitersThatAreCalledTogetherGetTheirJobsInOrder` failed before. `newcomer_takes_a_waiters_job.py`. `TestAWaiterWhoseFirstLookIsSlowKeepsItsTurn` and `waiters_across_tags_swap_jobs.py` failed before the second fix. `TestAWaiterThatCameTooEarlyKeepsItsTurn`.

@@ -28,7 +28,7 @@ type lastCount struct {
 
 func (c *session) dbsize(args command.Args) ([]byte, error) {
 	s := c.shared
-	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
+	return c.visit(readingAll, args, func(k command.Keyspace) ([]byte, error) {
 		census, err := s.countKeys(k)
 		return resp.AppendInt(nil, census[k.DB].Keys), err
 	})

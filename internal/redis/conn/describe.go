@@ -31,7 +31,7 @@ func (c *session) info(args command.Args) ([]byte, error) {
 	if !slices.ContainsFunc(args[1:], func(arg []byte) bool { return command.Is(arg, "keyspace") }) {
 		return infoReply(proto, args, sections), nil
 	}
-	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
+	return c.visit(readingAll, args, func(k command.Keyspace) ([]byte, error) {
 		section, err := s.keyspaceSection(k)
 		if err != nil {
 			return nil, err

@@ -47,15 +47,22 @@ func (s *Shared) keyspaceOver(db command.DB, call Caller) command.Keyspace {
 // visit is answerBy for a job on the connection's database.
 func (c *session) visit(o op, args command.Args, run func(command.Keyspace) ([]byte, error)) ([]byte, error) {
 	s, db := c.shared, c.tx.db
-	return c.answerBy(o, args, func(call Caller, _ time.Duration) ([]byte, error) { return run(s.keyspaceOver(db, call)) })
+	return c.answerBy(o, args, func(call Caller, _ time.Duration) ([]byte, error) {
+		return run(s.keyspaceOver(db, func(q router.Call) router.Result {
+			if o.hash == anyTag && !q.Write {
+				q.Fencing = router.AllTags
+			}
+			return call(q)
+		}))
+	})
 }
 
-// reading is the op of a job that only reads.
-var reading = op{hash: noKeys, patient: true}
+// reading is the op of a job that only reads. One that is readingAll may read any key, and so waits for every write that was given up.
+var reading, readingAll = op{hash: noKeys, patient: true}, op{hash: anyTag, patient: true}
 
 func (c *session) scan(args command.Args) ([]byte, error) {
 	user := c.login.user
-	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
+	return c.visit(readingAll, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
 		cursor, keys, err := k.Scan(args[1:])
 		return command.AppendPage(nil, cursor, slices.DeleteFunc(keys, user.Hides)), err
 	}))
@@ -63,7 +70,7 @@ func (c *session) scan(args command.Args) ([]byte, error) {
 
 func (c *session) keys(args command.Args) ([]byte, error) {
 	user := c.login.user
-	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
+	return c.visit(readingAll, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
 		keys, err := k.Keys(args[1])
 		return resp.AppendCommand(nil, slices.DeleteFunc(keys, user.Hides)...), err
 	}))
@@ -71,7 +78,7 @@ func (c *session) keys(args command.Args) ([]byte, error) {
 
 func (c *session) randomKey(args command.Args) ([]byte, error) {
 	s, user, none := c.shared, c.login.user, c.proto.AppendNil(nil)
-	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
+	return c.visit(readingAll, args, func(k command.Keyspace) ([]byte, error) {
 		key, err := survey(s, func() ([]byte, error) {
 			return k.RandomKeyFor(user.Rights, rand.New(rand.NewPCG(s.Session, s.draws.Add(1))))
 		})

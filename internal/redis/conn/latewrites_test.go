@@ -5,6 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
 )
 
 func TestAWriteBehindAChangeOfSubscriptionsHasOneHold(t *testing.T) {
@@ -56,4 +59,28 @@ func TestAWriteBehindAWaitForEventsHasOneHold(t *testing.T) {
 		}
 		w.finish()
 	})
+}
+
+func TestAReadOfAllKeysWaitsForWritesThatWereGivenUp(t *testing.T) {
+	for _, read := range []string{"scan 0", "keys *", "dbsize", "randomkey", "info keyspace"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{AllowFlush: true})
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if call.Fencing != router.AllTags {
+					t.Errorf("%q passes the router's fences", read)
+				}
+				return apply()
+			}
+			s, lift := w.dial(), w.shared.fences.raiseOn(cluster.Hash([]byte("k")))
+			s.send(read)
+			if w.run(time.Second); len(s.replies) > 0 {
+				t.Errorf("%q passes a connection's fence", read)
+			}
+			lift()
+			if w.run(time.Second); len(s.replies) != 1 || s.replies[0].Err() != nil {
+				t.Errorf("%q got %s", read, s.replies)
+			}
+			w.finish()
+		})
+	}
 }
