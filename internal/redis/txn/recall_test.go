@@ -60,22 +60,40 @@ func readsAndAWrite(keys []string) (requests []Request) {
 	return append(requests, one("incr", keys[len(keys)-1]))
 }
 
-// A read of a train has changed by its check. A prompt gateway runs the train again. One that has stood still finds it committed.
+// changeATrainsRead has its first key change by its check, while the gateway stands still for some time.
+func changeATrainsRead(t *testing.T, pause time.Duration) (*world, []string, []Result) {
+	w := newTimedWorld(t, 64)
+	w.options.After = func(d time.Duration, do func()) { time.AfterFunc(d+pause, do) }
+	k := w.keysApart(2 * fewReads)
+	var changed atomic.Bool
+	w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
+		if w.cluster.ShardOf(call) == w.shardOf(k[0]) && bytes.Contains(call.Body, []byte("_peek")) && !changed.Swap(true) {
+			time.Sleep(pause)
+			w.value(one("set", k[0], "new"))
+		}
+		return false, nil
+	}
+	return w, k, w.pipeline(readsAndAWrite(k)...)
+}
+
+func TestOpenBugAPauseOfItsGatewayFailsAPipelinesRead(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		w, _, results := changeATrainsRead(t, time.Second)
+		err = results[0].Err
+		w.atRest()
+	})
+	if errors.Is(err, router.ErrNotApplied) {
+		t.Skip("expected to fail: the read got NOTAPPLIED")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+// A prompt gateway runs the train again. One that has stood still finds it committed.
 func TestATrainWhoseReadHasChangedAppliesOnce(t *testing.T) {
 	for _, pause := range []time.Duration{0, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newTimedWorld(t, 64)
-			w.options.After = func(d time.Duration, do func()) { time.AfterFunc(d+pause, do) }
-			k := w.keysApart(2 * fewReads)
-			var changed atomic.Bool
-			w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
-				if w.cluster.ShardOf(call) == w.shardOf(k[0]) && bytes.Contains(call.Body, []byte("_peek")) && !changed.Swap(true) {
-					time.Sleep(pause)
-					w.value(one("set", k[0], "new"))
-				}
-				return false, nil
-			}
-			results := w.pipeline(readsAndAWrite(k)...)
+			w, k, results := changeATrainsRead(t, pause)
 			if read := results[0]; (pause == 0) != (string(read.Reply) == "$3\r\nnew\r\n") || (pause > 0) != errors.Is(read.Err, router.ErrNotApplied) {
 				t.Errorf("after %v the read got %q, %v", pause, read.Reply, read.Err)
 			}
