@@ -22,4 +22,4 @@ Two leads were not reproduced: errands that reach a former self, and a child tha
 **Cost.** About five bytes on each message of a shard that has been revived, and about ten more for each revival. A replica that missed a revival waits 10 s if a member may have a twin.
 
 **Test.** `TestACopyOfAWholeCellGivesWayOnContact`, whose first three stories failed in 39 of 48 runs before, with a plant. `test/faults/copy_of_a_whole_cell.py` had 70,632 stale reads before, and none in seven runs after.
-`TestOpenBugACopyOfACellMeetsItAsItStarts` shows what is left.
+`TestOpenBugACopyOfACellMeetsItAsItStarts` looks for what is left. Since pings name histories its 96 runs pass, but the cause was never traced, so it stays open.
