@@ -11,10 +11,25 @@ If they could elect a leader after sending it, a partition at that moment would 
 
 **Fix.** None. It needs voters without rows, on machines that have no room for them, which is a new kind of member.
 
-**What else was tried.** No code. Trusting a lone doubtful voter would let an old disk serve ([one-voice.md](../one-voice.md)).
+**What else was tried.** Trusting a lone doubtful voter would let an old disk serve ([one-voice.md](../one-voice.md)), so that was not built.
 
-The first of parking's two steps could be made to fail safely, by reading only: until the joint configuration is left, every commit has a majority of the old voters, so those could elect alone and go back.
-That needs a quorum that the Raft library lacks, and a new legal successor. It would pass the test below, and close only the round of the first step: the same story with the second entry in flight is the case above. It was not built.
+Going back from the first of parking's two steps was built ([the patch](parked-then-one-fault.patch)), and not kept.
+The four do elect a leader once. Its first entry commits the joint configuration, and it then steps down for want of the one.
+In the patch it proposes the old voters again, and they alone commit that. The log is safe: this leader lacks the second step, so that has not committed, and every rival still needs a majority of the old voters.
+
+The open test then passes, as do the simulation's package and 300 seeds from 7320000, all run together with [the patch for fetches](one-pool-fetches-one-copy.patch). No planted bug was run.
+On one seed, with a network delay of 1 ms, the leader was cut off at 17 moments after its proposal had reached the four:
+
+| Cut off after | The four | The one |
+|---|---|---|
+| 0 to 0.25 ms | Go back, and save a write | Has not applied the first step |
+| 0.5 to 1.25 ms | Go back, and save a write | Has applied it, and by its configuration they are no quorum |
+| 1.5 to 4 ms | Hold the second step, and have no leader 5 s later | Is the only voter from 2.75 ms |
+
+So it closes one round trip, and would pass the test while the bug stays. From the second step on, the argument under Cause applies.
+
+It also adds a worse bug. Given only the one's configuration of the middle row, `recover` judges that nothing is lost, though the four have saved a write. A unit test in the patch shows that.
+That can be mended, and was not: whatever asks whether others could have gone on must count the old voters alone. `couldHaveMoved` and the planner's `lives` ask it too.
 
 A voter that has died, and is not yet taken for dead, is not parked on: it must first [answer](parks-on-a-dead-machine.md). In the simulation it was killed at many moments from 1 s before parking to 0.1 s after,
 as leader and as follower, idle and under load. With one voter to stay, the shard was lost only if it died once the configuration was committed, or in the last 2 ms before. With two it never was, while the tie-breaker lived.
