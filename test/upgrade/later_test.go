@@ -20,7 +20,7 @@ var later = []overlay.Edit{
 	// Requests, replies, messages between replicas and reports each gain a field.
 	{File: "base/wire/request.go", Old: "\t}, q.Body)", New: "\t\t0xfeed,\n\t}, q.Body)"},
 	{File: "base/wire/request.go", Old: "\t}, p.Body,", New: "\t\t0xfeed,\n\t}, p.Body,"},
-	{File: "base/wire/shard.go", Old: "\t}, min(len(m.Entries), 1))", New: "\t\t0xfeed,\n\t}, min(len(m.Entries), 1))"},
+	{File: "base/wire/shard.go", Old: "\t}, int(codec.Flag(m.History", New: "\t\t0xfeed,\n\t}, int(codec.Flag(m.History"},
 	{File: "base/wire/planning.go", Old: "type Report struct {\n", New: "type Report struct {\n\tLater uint64 `cbor:\"999,keyasint\"`\n"},
 
 	// Every entry of changes gains an item, once the whole cluster can read it.

@@ -222,8 +222,6 @@ func (w *world) rebuild(repair *admin.Repair) {
 	missing := from.LastTerm < l.acked.term || from.LastIndex < l.acked.index
 	onlyWaited := w.reached[waitsForCell] > 0
 	switch {
-	case onlyWaited && missing:
-		fail("a wait for a lost cell costs a saved write", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
 	case repair.Loss == admin.NoLoss && missing:
 		fail("recovery wrongly says that no saved write is missing", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
 	case repair.Loss == admin.NoLoss:
@@ -244,9 +242,11 @@ func (w *world) rebuild(repair *admin.Repair) {
 	m := w.homes[repair.Node]
 	done := insist[*wire.Done](w, m, &repair.Rebuild)
 	// The fence ends a wait for a halved cell, so the shard may have elected since. The command then says to run it again, and finds nothing to do.
-	if from.OldDisk && strings.Contains(done.Error, "changed since it was inspected") && !w.pastPromise(shard) {
+	if from.Doubtful && strings.Contains(done.Error, "changed since it was inspected") && !w.pastPromise(shard) {
 		l.rebuilds = l.rebuilds[:len(l.rebuilds)-1]
 		return
 	}
-	mustHaveDone(m, &repair.Rebuild, done)
+	if mustHaveDone(m, &repair.Rebuild, done); onlyWaited && missing {
+		fail("a wait for a lost cell costs a saved write", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
+	}
 }
