@@ -76,3 +76,27 @@ func TestTheLastNodeToStopHasWitnesses(t *testing.T) {
 		}
 	}
 }
+
+// Images of the last three must not be able to grant each other's claims.
+func TestTheLastThreeOfAShutdownNeedAnEarlierMachine(t *testing.T) {
+	w, table := newTown(t), make([]cluster.Machine, 5)
+	for i := range table {
+		table[i] = citizen(cluster.NodeID(i+1), 0)
+	}
+	for _, m := range table {
+		w.start(m, table, atlasOf(cluster.Format6, table))
+	}
+	w.pass(3 * time.Second)
+	for _, step := range [][]*Node{w.nodes[3:], w.nodes[:3]} {
+		for _, n := range step {
+			n.Notify(Notice{Doomed: true, Final: true, Left: 30 * time.Second})
+		}
+		w.pass(time.Second)
+		w.nodes = w.nodes[:3]
+		w.pass(5 * time.Second)
+	}
+	last := w.nodes[0]
+	if last.Stop(func() {}); grantsNeeded(len(last.inquiry.stopWitnesses())) <= 2 {
+		t.Errorf("its witnesses are %v", last.inquiry.stopWitnesses())
+	}
+}

@@ -93,7 +93,7 @@ func (s *inquiry) stopWitnesses() []cluster.NodeID {
 }
 
 // shutdownWitnesses are for a cell whose machines all get SIGTERM. That is how a machine is shut down, so the mark will hardly last.
-// They are those that still ran at this node's signal. The last of a slow shutdown has only those that went before.
+// They are those that still ran at this node's signal. If those are so few that three images could vouch for each other, it adds those that went before.
 func (s *inquiry) shutdownWitnesses() []cluster.NodeID {
 	self := s.roster.Self()
 	for _, since := range [...]time.Duration{s.hinted, 0} {
@@ -104,7 +104,7 @@ func (s *inquiry) shutdownWitnesses() []cluster.NodeID {
 			}
 			return p == self || (p.Leaving() && !mayReturn) || !p.AnsweredSince(0)
 		}))
-		if grantsNeeded(len(ids)) <= len(ids) {
+		if len(ids) >= cluster.ReplicationFactor-1 || (since == 0 && grantsNeeded(len(ids)) <= len(ids)) {
 			return ids
 		}
 	}
