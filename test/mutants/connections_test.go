@@ -10,7 +10,7 @@ var connectionMutants = []struct {
 	{"a close that gives no write up", "landed after a later one", edit{"redis/conn/pipeline.go", "l.sent > 0 && (l.write || p.over)", "l.sent > 0 && p.over"}},
 	{"a backlog that hides no close", "landed after a later one", edit{"redis/conn/blind.go", "!p.sight.blind.Load() && !p.hungUp", "false"}},
 	{"a command that passes fences", "landed after a later one", edit{"redis/conn/fences.go", "!s.fences.any.Load()", "true"}},
-	{"a probe that awaits no sign", "landed after a later one", edit{"redis/conn/probe.go", "case p.hasSign(t):", "case true:"}},
+	{"a probe that awaits no sign", "landed after a later one", edit{"redis/conn/probe.go", "case b.hasSign(p, t):", "case true:"}},
 	{"a first write that always goes unseen", "landed after a later one", edit{"redis/conn/probe.go", "case b.firstMayGo:", "case true:"}},
 	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},

@@ -114,7 +114,7 @@ func (p *pipeline) mustWait() bool {
 	if p.fenceOps(p.nextOps); p.fence == nil {
 		return false // they only read
 	}
-	p.startProbe()
+	p.probe.start(p)
 	return true
 }
 

@@ -181,7 +181,7 @@ func (p *pipeline) tick() {
 		p.checkCalm()
 	}
 	if p.probe.stage != idle && p.now >= p.probe.due {
-		p.stepProbe()
+		p.probe.step(p)
 	}
 	if p.vigil != nil {
 		p.keepVigil()
@@ -384,7 +384,7 @@ func (p *pipeline) refuses(o *op) bool { return p.left || (p.hungUp && o.write) 
 
 func (p *pipeline) hangUp() {
 	if !p.hungUp {
-		p.leaveVolley()
+		p.volley.leave(p)
 	}
 	if p.batched && p.queue.write && !p.hungUp {
 		p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })

@@ -43,12 +43,12 @@ type probe struct {
 	firstMayGo bool
 }
 
-func (p *pipeline) startProbe() {
+func (b *probe) start(p *pipeline) {
 	p.inFlight++
-	p.probe = probe{stage: awaitingDelivery, fence: p.fence, began: p.now, due: p.now + probeStep, sent: p.now}
+	*b = probe{stage: awaitingDelivery, fence: p.fence, began: p.now, due: p.now + probeStep, sent: p.now}
 	// Replies that the writer has already taken may have been read, with a close just after.
 	if p.sight.keep = max(min(p.sight.keep, len(p.out)-1), 0); len(p.out) == 0 {
-		p.probe.stage, p.probe.enough, p.probe.firstMayGo = awaitingInput, p.host.Traffic().Received+senderBytes, p.mayGoUnseen(p.ops.Front())
+		b.stage, b.enough, b.firstMayGo = awaitingInput, p.host.Traffic().Received+senderBytes, p.mayGoUnseen(p.ops.Front())
 	}
 }
 
@@ -67,9 +67,9 @@ func (p *pipeline) mayGoUnseen(o *op) bool {
 	return !o.write || (o.hash != anyTag && o.roamed == nil && !used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
 }
 
-// stepProbe looks for the sign, and starts the calls that waited for it. They start before the probe ends, which would lift the fence.
-func (p *pipeline) stepProbe() {
-	b, t := &p.probe, p.host.Traffic()
+// step looks for the sign, and starts the calls that waited for it. They start before the probe ends, which would lift the fence.
+func (b *probe) step(p *pipeline) {
+	t := p.host.Traffic()
 	if b.due = p.now + probeStep; t.Closed && !p.hungUp {
 		p.hangUp()
 	}
@@ -80,7 +80,7 @@ func (p *pipeline) stepProbe() {
 			return
 		}
 	case p.fence != b.fence:
-	case p.hasSign(t):
+	case b.hasSign(p, t):
 		p.sight.unseenSince = b.began
 		p.startCalls(false)
 	case b.stage == awaitingDelivery || t.Unread == 0 || p.roomAhead():
@@ -102,8 +102,7 @@ func (p *pipeline) stepProbe() {
 
 // hasSign reports whether a close from before the probe would have shown by now. A client's kernel answers replies with
 // a reset if it has closed the connection, and one that leaves replies unread resets it as it closes.
-func (p *pipeline) hasSign(t Traffic) bool {
-	b := &p.probe
+func (b *probe) hasSign(p *pipeline, t Traffic) bool {
 	if b.stage == awaitingInput {
 		b.steps++
 		return t.Received >= b.enough || b.steps >= probeSteps

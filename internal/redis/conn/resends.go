@@ -86,9 +86,9 @@ func (c *session) beginVolley(input []byte) {
 	}
 }
 
-// leaveVolley is for when the client has closed. A lone command is answered within its hold, or waits because its client wants that.
-func (p *pipeline) leaveVolley() {
-	if v := &p.volley; v.exposed && p.company > 1 && p.now-v.began > p.shared.WriteHold && !p.caughtUp() {
+// leave is for when the client has closed. A lone command is answered within its hold, or waits because its client wants that.
+func (v *volley) leave(p *pipeline) {
+	if v.exposed && p.company > 1 && p.now-v.began > p.shared.WriteHold && !p.caughtUp() {
 		p.shared.abandoned.add(v.opening, p.now)
 	}
 }
