@@ -72,6 +72,26 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 	}
 }
 
+// One round fits in the hold, and two do not.
+func TestOpenBugATransactionThatCommitsOnSlowShardsIsNotConfirmed(t *testing.T) {
+	var err error
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, intercepted(func(_ router.Call, apply applyFunc) router.Result {
+			time.Sleep(2 * time.Second)
+			return apply()
+		}), Options{WriteHold: DefaultWriteHold})
+		defer time.Sleep(time.Minute)
+		defer stop()
+		p := dial()
+		time.Sleep(time.Second)
+		err = p.do("mset", "a", "1", "b", "2", "c", "3").Err()
+	})
+	if err != nil {
+		t.Skipf("expected to fail: %v (journal/bugs/recover-drops-a-confirmed-transaction.md)", err)
+	}
+	t.Error("the bug no longer shows: make this a plain test")
+}
+
 func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		dial, stop := servePipesOver(t, intercepted(func(call router.Call, _ applyFunc) router.Result {

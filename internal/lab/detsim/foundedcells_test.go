@@ -92,9 +92,11 @@ func (s *stage) keepsLifetimes(t *testing.T, event func()) {
 	carts.want(false, "after its end")
 }
 
+var trailingCells = map[string]cluster.CellID{"the first cell trails": 0, "the other trails": 1}
+
 // inPartedCells plays a test in which either cell trails.
 func inPartedCells(t *testing.T, by time.Duration, play func(*stage)) {
-	for name, behind := range map[string]cluster.CellID{"the first cell trails": 0, "the other trails": 1} {
+	for name, behind := range trailingCells {
 		t.Run(name, func(t *testing.T) {
 			inFoundedCells(t, 6, func(s *stage) {
 				s.near = s.gateways[0]
@@ -109,6 +111,17 @@ func inPartedCells(t *testing.T, by time.Duration, play func(*stage)) {
 
 func TestCellsWithDifferentTimesKeepEachOthersShardsInService(t *testing.T) {
 	inPartedCells(t, time.Minute, func(s *stage) { s.mustOutlive(s.inCell(0)) })
+}
+
+func TestCellsWithDifferentTimesRescueEachOtherUnderTraffic(t *testing.T) {
+	for name, behind := range trailingCells {
+		t.Run(name, func(t *testing.T) {
+			inFoundedCells(t, 6, func(s *stage) {
+				s.partTimes(behind, time.Minute)
+				s.mustOutlive(s.inCell(0))
+			})
+		})
+	}
 }
 
 func TestARescueMovesNoLifetimeBetweenTimesThatAreNear(t *testing.T) {
@@ -152,7 +165,9 @@ func TestNewcomersBringNoOtherCellsTime(t *testing.T) {
 		for _, m := range doomed {
 			s.spare(m)
 		}
-		s.pass(time.Minute)
+		if s.pass(time.Minute); len(s.inCell(0)) < 5 {
+			fail("no newcomers have joined", "the cell has %v", s.inCell(0))
+		}
 	})
 }
 

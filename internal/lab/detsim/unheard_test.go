@@ -26,6 +26,9 @@ func TestOpenBugShardsWaitForALostCellAfterAPowerLoss(t *testing.T) {
 				s.endWaitsForLostCells()
 				waited = s.reached[waitsForCell] > 0
 			})
+			if waited && later > time.Minute {
+				t.Error("shards wait for a cell that was given up before the power loss")
+			}
 			if waited && !t.Failed() {
 				t.Skip("expected to fail: all voters are back, and their shards need a recovery (journal/bugs/orderly-reboot-waits-for-others.md)")
 			}
