@@ -38,7 +38,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/router/former.go", "; !d.anyRevival ||", "; true ||"}},
 		"a revival waits for the next change": {simulated("TestAVoterThatHasServedAFormerSelfIsReplaced", "nothing marks a former self"),
 			edit{"core/replica/former.go", "return (revives(r) || ", "return (false || "}},
-		"a replica acts on any history's messages": {simulated("TestACopyOfAWholeCellGivesWayOnContact", ""),
+		"a replica acts on any history's messages": {simulated("TestACopyOfAWholeCellGivesWayOnContact", "a former self lives on"),
 			edit{"core/replica/kinship.go", "case m.Era == k.era:", "case true:"}},
 		"the higher version of two that serve wins": {planned("TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged", "goes by version 30"),
 			edit{"core/planner/doubles.go", "return apart(p, s, r) || ", "return "}},
