@@ -39,7 +39,7 @@ These stay looser:
 - The successor of `TestAParkedExchangeDeniesNoSubscriber` sets the outage by hand.
 - In `cut_over_misses_a_promoted_replica` the replica has a file of settings, and `restore_hashes_after_two_recoveries` allows a partial backup. Both are only set-up.
 
-## From `0b9cb8f1` to `65f6d54f`
+## From `0b9cb8f1` to `6028b922`
 
 A model reader who had written none of it read every change to an existing test, plant, fault script and judge, and compared the testers' scripts with their copies. It ran no check on real processes.
 All are as strict as before, but for these.
@@ -57,6 +57,7 @@ These stay looser:
 
 - **`late_offers_slow_the_rescue.py` leaves 15.5 s, and the tester's last version 9.5 s.** That was not recorded. At 9.5 s `0b9cb8f1` failed too, but lost no shard, where `397fcde5` lost 85. The remedy was not run under 11 s, and no expected failure has that case.
 - **The judge [excuses the wait for a lost cell](waits-for-a-lost-cell.md),** with an expected failure and a known issue. But it excuses more than the bug: a cell counts as halved for good, also if it was given up before the power loss. And the recovery then rebuilds every shard that lacks a leader, not only those that wait.
+- The judge also accepts a refused rebuild of any doubtful copy, where it first took only an old disk's, and looks for a missing write only once a rebuild is accepted. That was not recorded. It is sound: a refused rebuild changes nothing, and the shard must still heal.
 - `paused_gateway_lands_old_writes.py` reads after 8 s, but the gateway now holds those writes for a minute. So it shows a late landing only with `AFTER=80`. A test in `redis/conn` has the longer wait.
 - Four tests allow the [second round's](second-round.md) time and calls, and two its later answer. They are as tight on the new design. No expected failure keeps the figures of one round, which lost confirmed data.
 - Two plants accept more kinds of failure. The one on backups no longer reaches "each key once". Three have narrower catchers: no seed finds a poll that overlooks a prepare, and nothing shows that `TestContentionStarvesNobody` or `TestOffersDoNotJamTheRescue` would notice their old plants.
