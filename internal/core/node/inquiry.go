@@ -61,6 +61,8 @@ type inquiry struct {
 	// asking is true until the cell has had its say and every replica is admitted.
 	asking bool
 	heard  hearing
+	// leftToRecovery means that a recovery began before the cluster was heard. Its fence lets the missing cells answer, which must change nothing.
+	leftToRecovery bool
 	// away are the cells that had fallen silent while the node last took part. A start does not miss them.
 	away []cluster.CellID
 	// fromDisk means that the node was in the cluster before this run.
@@ -238,7 +240,7 @@ func (s *inquiry) claimInOwnName() {
 // abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
 // rebuild the shards that they cannot bring back, and none of those may then return beside it.
 func (s *inquiry) abandonClaim() {
-	s.stop = nil
+	s.stop, s.leftToRecovery = nil, s.host.Inquiry.Unheard
 	s.updateInquiry()
 }
 
@@ -261,7 +263,7 @@ func (s *inquiry) updateInquiry() {
 	if s.asking {
 		s.meetLaterMachines()
 	}
-	unheard := s.asking && !s.clusterHeard()
+	unheard := s.asking && (s.leftToRecovery || !s.clusterHeard())
 	if s.stop != nil && !checking && s.claimHolds() {
 		s.env.Log.Info("resumed after a graceful stop", "replicas", s.host.Resume(s.stop.Mark))
 		s.stop, s.keeper.stale = nil, true

@@ -90,11 +90,7 @@ func insist[T wire.Control](w *world, m *machine, question wire.Control) (answer
 
 // order has a machine carry out a command, which must succeed.
 func (w *world) order(m *machine, command wire.Control) {
-	mustHaveDone(m, command, insist[*wire.Done](w, m, command))
-}
-
-func mustHaveDone(m *machine, command wire.Control, done *wire.Done) {
-	if done.Error != "" {
+	if done := insist[*wire.Done](w, m, command); done.Error != "" {
 		fail("a command failed: "+numbers.ReplaceAllString(done.Error, "N"), "%s: %T %+v: %s", m.name, command, command, done.Error)
 	}
 }

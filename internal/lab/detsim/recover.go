@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -239,14 +238,7 @@ func (w *world) rebuild(repair *admin.Repair) {
 		w.forgetGroupsIn(shard)
 	}
 	l.rebuilds = append(l.rebuilds, max(repair.Rebuild.Version, l.newest().Version))
-	m := w.homes[repair.Node]
-	done := insist[*wire.Done](w, m, &repair.Rebuild)
-	// The fence ends a wait for a halved cell, so the shard may have elected since. The command then says to run it again, and finds nothing to do.
-	if from.Doubtful && strings.Contains(done.Error, "changed since it was inspected") && !w.pastPromise(shard) {
-		l.rebuilds = l.rebuilds[:len(l.rebuilds)-1]
-		return
-	}
-	if mustHaveDone(m, &repair.Rebuild, done); onlyWaited && missing {
+	if w.order(w.homes[repair.Node], &repair.Rebuild); onlyWaited && missing {
 		fail("a wait for a lost cell costs a saved write", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
 	}
 }

@@ -3,6 +3,8 @@ package detsim
 import (
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // The added cell dies during its first handover, and is not replaced until the other has lost power.
@@ -34,4 +36,37 @@ func TestOpenBugShardsWaitForALostCellAfterAPowerLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The fence takes the lost machines out of their cell's count, so that cell can answer again.
+func TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt(t *testing.T) {
+	inGrowingFleet(t, 0, scripted, func(s *stage) {
+		s.addCell(0)
+		s.await(time.Minute, s.straddling)
+		s.awaitHomes()
+		s.rest()
+		fence := &wire.Fence{}
+		for _, m := range s.inCell(1)[:3] {
+			fence.Nodes = append(fence.Nodes, m.id)
+			s.destroy(m)
+		}
+		for _, m := range s.running() {
+			s.restartNow(m)
+		}
+		s.pass(20 * time.Second)
+		for _, m := range s.running() {
+			s.order(m, fence)
+		}
+		repairs := s.planRecovery(0)
+		if len(repairs) != len(s.shards()) {
+			t.Fatalf("only %d shards wait", len(repairs))
+		}
+		s.pass(30 * time.Second)
+		for _, repair := range repairs {
+			if s.leader(repair.Shard()) != nil {
+				fail("a shard returns beside its recovery", "shard %s", shardName(repair.Shard()))
+			}
+		}
+		s.recoverCells()
+	})
 }
