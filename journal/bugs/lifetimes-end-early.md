@@ -18,4 +18,7 @@ In a large cell a node that trails needs a second, wide census.
 **What is left.** Machines that start first, with no time daemon, may be a minority that stopped earlier. Or they are a cell that is cut off from another with which it shares shards. Their time leaps when they hear the rest, and lifetimes that began meanwhile end early.
 To keep their time would stop every other shard's for the difference. To hold writes would stop a cell that has really lost the rest. An offset that each shard logs would do, and was not built.
 
+Seed 17995126323524 at `397fcde5` ended a lifetime of 2.3 s within 0.8 s, after three losses of power everywhere. Its nodes had started on times 3.9 s apart, and one was still that far behind most others when the key was set.
+That looks like the same case. It was not traced further, and the majority's wide census may make it last longer than before.
+
 **Test.** `TestTwoFastCountersEndNoLifetimeEarly` and its plant, and `TestTheLastMachinesToStartDoNotMoveTheTimeOn`. `TestOpenBugAMajorityThatStartsLastMovesTheTimeOn` shows what is left.

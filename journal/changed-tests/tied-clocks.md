@@ -9,3 +9,4 @@ Cells now [tie their clocks](../bugs/founded-cells-do-not-help.md), so the time 
 | These, and the former open test of service | Random traffic stops before the rescue | The sessions' ends are timed |
 | `node/owntime_test.go`, and three plants | Replaced by `cluster/ties_test.go`, and three plants | Their rule is gone |
 | `cluster/clock_test.go`, `latestart_test.go`, and the plant "a time that one peer moves" | `Reckon` is also told how many machines are in touch, which is the whole cell | [A majority](../bugs/lifetimes-end-early.md) now moves the time |
+| The set-up `partTimes` | Its outage is longer by the most that a wall clock is off | On one seed the cell trailed by 59.947 s of the minute that the set-up demands |

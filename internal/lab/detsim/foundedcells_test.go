@@ -66,7 +66,7 @@ func (s *stage) partTimes(cell cluster.CellID, by time.Duration) {
 		m.unsynchronized = true
 		s.crash(m)
 	}
-	s.pass(by)
+	s.pass(by + maxSkew) // it may have been founded by clocks that are that far ahead
 	for _, m := range machines {
 		s.boot(m)
 	}
