@@ -20,7 +20,7 @@ import (
 func (s *simulation) checkDigest(want string) {
 	s.Helper()
 	path := filepath.Join(s.TempDir(), "out.rdb")
-	s.ends(s.operate("export", "--to", path), 0, "Exported")
+	s.ends(s.operate("export", "--to", path, "--for", "valkey-9.1"), 0, "Exported")
 	if got := rdbtest.Start(s.T, rdbtest.Valkey, path).Digest(); got != want {
 		s.Errorf("the digest is\n%s, and was\n%s", got, want)
 	}

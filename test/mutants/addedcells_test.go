@@ -70,7 +70,7 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/planner/planner.go", "mayAsk = len(atlas) > 1", "mayAsk = growth.CellMachines > 0 && len(atlas) > 1"}},
 		"lifetimes leap with the running time": {simulated("TestCellsWithDifferentTimesKeepEachOthersLastCopies", "live should be"),
 			edit{"core/replica/serve/shard.go", "return s.front.time - s.trails()", "return s.front.time"}},
-		"a node that has missed a tie goes by its own time": {simulated("TestANodeThatHasMissedATieEndsNoLifetime", "live should be"),
+		"a node that has missed a tie goes by its own time": {simulated("TestOpenBugMachinesThatMissATieLoseAShard", "live should be"),
 			edit{"core/replica/serve/shard.go", "return s.front.scales.Of(s.origin).Awaited", "return false"}},
 		"a shutdown leaves no stop record in a small cell": {simulated("TestACellReturnsFromAShutdownAndAReboot", "stays down"),
 			edit{"core/node/stopwitnesses.go", "return s.shutdownWitnesses()", "return s.fellowWitnesses()"}},

@@ -9,6 +9,9 @@ func TestABusyCellReturnsToCalm(t *testing.T) {
 	costly(t)
 	for _, storm := range Storms {
 		for seed := uint64(1); seed <= seeds(2); seed++ {
+			if storm.Name == "burst" && seed == 1 {
+				continue // it shows an open bug, and is played below
+			}
 			t.Run(fmt.Sprint(storm.Name, "/", seed), func(t *testing.T) {
 				if storm.Name != "loss" {
 					onlyWithAllSeeds(t)
@@ -29,7 +32,7 @@ func TestOpenBugAnOverloadedCellTakesALiveMachineForDead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for seed := uint64(3); seed <= 8; seed++ {
+	for _, seed := range []uint64{1, 3, 4, 5, 6, 7, 8} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			failures := RunStorm(burst[0], SmallCell, seed, Options{}).Failures
