@@ -78,8 +78,7 @@ func TestAChildIsSalvagedBesideAnUnappliedSplit(t *testing.T) {
 		tell := c.ensnare(func(_, to *host, f *wire.Frame) bool {
 			return to == &untold.host && untold.up() && len(f.Shard) > 0 && len(untold.replicas[parent].replica.Facts().Later) > 0
 		})
-		c.split()
-		c.do(child, incr)
+		c.splitAtRest(incr)
 		c.await(time.Second, func() bool {
 			return told.replicas[child] != nil && told.replicas[child].applied == c.leader(child).replicas[child].applied
 		})

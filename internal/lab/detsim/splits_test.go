@@ -124,6 +124,27 @@ func (c *cradle) split() {
 	}
 }
 
+// splitAtRest splits once the sweep is done, and has the child take a write. The split is then the
+// parent's last entry. A later one would store its commit, and make some logs longer than others.
+func (c *cradle) splitAtRest(write string) {
+	defer c.silencePlanner()(false) // or it moves a leader, which logs an entry
+	defer c.destroy(c.machines[len(c.machines)-1])
+	var before uint64
+	applied := func() uint64 { return c.lead.replicas[parent].applied }
+	if !c.await(5*time.Minute, func() bool {
+		before = applied()
+		c.pass(10 * time.Second)
+		return applied() == before
+	}) {
+		fail("an idle shard goes on logging", "")
+	}
+	c.split()
+	c.do(child, write)
+	if applied() > before+2 { // the shard's time, and the split
+		fail("a parent at rest logs more than its split", "from %d to %d", before, applied())
+	}
+}
+
 // exclude keeps from some machines all messages of the child, and all orders to fetch it.
 func (c *cradle) exclude(machines ...*machine) (release func(deliver bool)) {
 	return c.ensnare(func(_, to *host, f *wire.Frame) bool {
@@ -213,8 +234,7 @@ func TestAChildSurvivesACrashBeforeItsFirstCheckpoint(t *testing.T) {
 		incr := "INCR " + c.keyIn(child, 0)
 		c.do(parent, incr)
 		c.stallCheckpoints(true)
-		c.split()
-		c.do(child, incr)
+		c.splitAtRest(incr)
 		voters, term := c.voters(child), c.leader(child).replicas[child].term
 		for _, m := range voters {
 			c.kill(m)
@@ -437,15 +457,21 @@ func TestASlowLastStepGivesWayToWrites(t *testing.T) {
 		incr := "INCR " + c.keyIn(parent, 0)
 		c.do(parent, incr)
 		defer c.silencePlanner()(false)
-		c.workTime = time.Second
-		for end := c.now + 5*time.Second; c.now < end; c.pass(20 * time.Millisecond) {
-			c.orderSplit(parent)
-			began := c.now
-			if c.do(parent, incr); c.now-began > 300*time.Millisecond {
-				fail("a split holds a write for too long", "%v", c.now-began)
+		// If every step is slow, a leader may hand over before it comes to the last.
+		for _, delay := range []*time.Duration{&c.lastStepTime, &c.workTime} {
+			*delay = time.Second
+			for end := c.now + 5*time.Second; c.now < end; c.pass(20 * time.Millisecond) {
+				c.orderSplit(parent)
+				began := c.now
+				if c.do(parent, incr); c.now-began > 300*time.Millisecond {
+					fail("a split holds a write for too long", "%v", c.now-began)
+				}
 			}
+			*delay = 0
 		}
-		c.workTime = 0
+		if c.reached[slowLastStep] == 0 {
+			fail("a split never comes to its last step", "")
+		}
 		c.split()
 	})
 }

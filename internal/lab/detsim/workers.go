@@ -33,11 +33,37 @@ func (s *workers) Go(_ eval.Lane, work func(eval.Evaluator), done func()) {
 			w.after(stallPoll, try)
 		default:
 			w.reached["state: evaluation by a worker"]++
-			work(s.Evaluator)
-			s.p.post(done)
+			s.run(work, done)
 		}
 	}
 	w.after(delay, try)
+}
+
+const slowLastStep = "state: a slow last step of a split"
+
+func (s *workers) run(work func(eval.Evaluator), done func()) {
+	w, e := s.p.w, &stepWatcher{Evaluator: s.Evaluator}
+	if work(e); !e.last || w.lastStepTime == 0 {
+		s.p.post(done)
+		return
+	}
+	w.reached[slowLastStep]++
+	w.after(w.lastStepTime, func() {
+		if s.p.alive() {
+			s.p.post(done)
+		}
+	})
+}
+
+// stepWatcher notes whether a job is the last step of a split's count.
+type stepWatcher struct {
+	eval.Evaluator
+	last bool
+}
+
+func (e *stepWatcher) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
+	e.last = step.Last
+	e.Evaluator.Divide(c, d, step)
 }
 
 // renewAcrossExpiry has a slow script renew a key, which is read as expired before the script returns.
