@@ -22,3 +22,16 @@ bench/queues flow publish    # with each case cut to 2 s
 
 The main job shows no cost. `BRPOP`, `BLMOVE` across tags and publishing to few subscribers are 4 to 7% slower. Which fix costs that was not separated.
 These loads have no scripts, events or faults. Each [bug's file](bugs/README.md) says what its fix costs in service.
+
+## With the second round
+
+`6dea4625` [confirms writes across shards after a second round](bugs/recover-drops-a-confirmed-transaction.md). It ran against `92107043` in the same way, with the first command only. The processors waited 0.4 to 12 s in a run.
+
+| Median and range | `92107043` | `6dea4625` |
+|---|--:|--:|
+| p99 at 1,800 a second, ms | 2.14 (2.05–2.24) | 2.18 (2.00–2.34) |
+| CPU an operation there, µs | 605 (592–625) | 636 (625–670) |
+| Peak, a second | 61,100 (59,000–67,200) | 66,000 (64,000–66,800) |
+| Pipelined peak | 63,100 (59,500–68,100) | 49,700 (49,400–50,300) |
+
+The pipelined peak is 21% lower, and an operation of the main job takes about 5% more CPU. The second round is the likely cause of the first, but was not timed alone.

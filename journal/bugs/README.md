@@ -5,10 +5,11 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 ## Open
 
 - [With five spot pools, all anchors stay on one on-demand machine](anchors-stay-on-one-machine.md)
-- [A backup made a fleet full that had just been relieved](backup-fills-a-relieved-fleet.md)
 - [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
+- [BullMQ runs finished jobs again after its gateway's pause](bullmq-reruns-after-a-pause.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
+- [Celery gets an earlier run's result](celery-gets-an-earlier-result.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
 - [Celery's `get()` hung, since a message overtook its `SUBSCRIBE`](changes-of-subscriptions-queue.md)
 - [Django Channels loses messages when consumers end, as on a distant Valkey](channels-loses-messages.md)
@@ -16,7 +17,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
 - [A signal just after a start killed the process, or was lost](early-signal.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
-- [An export could crash Redis 7.2](export-crashes-older-servers.md)
+- [`export` refuses a recreated shard that has its keys back](export-refuses-a-refilled-shard.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
@@ -25,7 +26,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
 - [A former self still wins once its first revival has left the list](former-self-outlasts-its-revivals.md)
 - [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
-- [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
 - [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
@@ -33,34 +33,31 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Two machines can move a cell's time on, and end lifetimes early](lifetimes-end-early.md)
 - [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
+- [Machines that miss the tie of two cells' clocks lose a shard](missed-tie-loses-a-shard.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
-- [A newcomer took a waiter's job, and waiters got theirs out of order](newcomer-takes-a-waiters-job.md)
 - [A new machine waits up to 18 s for its cell](newcomer-waits-for-its-cell.md)
 - [A notice with no `Date` header was heeded late, or days early](notice-without-a-date-header.md)
 - [Offers of salvages crowded out the rescue, and half of the shards were lost](offers-jam-the-rescue.md)
 - [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
 - [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
-- [After an outage, `PUBLISH` and `PUBSUB` miscount subscribers](outage-counts-no-subscriber.md)
 - [A cell of two machines does not survive an orderly stop and a reboot](parked-pair-reboots.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
-- [`recover` had shards that it did not name drop a confirmed transaction](recover-drops-a-confirmed-transaction.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
+- [The gateway misses some resent pipelines, and refuses some new ones](resends-are-misjudged.md)
 - [TIME went back between scripts](script-time-goes-back.md)
 - [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
 - [Standbys wait for a replacement that has already come](standbys-await-an-early-replacement.md)
-- [The status blames silent machines when a voter is missing from an old disk](status-blames-silent-machines.md)
-- [A cell that was emptied by `SIGTERM` stayed unavailable](stopped-cell-never-says-it-is-vacant.md)
 - [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
-- [The defaults of the chart, the package and the module could lose data](unsafe-defaults-of-deployments.md)
-- [Seven failing seeds were never traced](untraced-seeds.md)
+- [Failing seeds that are not traced, or not mended](untraced-seeds.md)
 - [Images from before an upgrade had the true shards deleted](verdict-on-the-true-shard.md)
-- [A pause of their gateway ends Celery's and RQ's workers](workers-quit-at-a-paused-gateway.md)
+- [Waiters on several tags get a burst of jobs one by one](waiters-across-tags-go-one-by-one.md)
+- [A write that stays in doubt for a minute ends a worker](write-in-doubt-ends-a-worker.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
 ## Terms of the guarantees
@@ -81,6 +78,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Transactions that waited for an unavailable shard kept a hot key from everyone](away-shard-blocks-hot-key.md)
 - [A large range could not be removed](backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
+- [A backup made a fleet full that had just been relieved](backup-fills-a-relieved-fleet.md)
 - [A backup held a whole list in memory](backup-holds-a-list.md)
 - [A new backup copied an interrupted one's snapshots](backup-of-an-older-cut.md)
 - [A backup gave up on shards that served](backup-patience.md)
@@ -96,6 +94,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The only voter that reached the last machine was replaced, and the shard died](carrier-replaced.md)
 - [Voters that fell behind caught up slowly](catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
+- [A gateway's SIGTERM in an outage ended Celery's workers](celery-quits-at-a-stopping-gateway.md)
 - [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
 - [`PUBSUB CHANNELS` failed at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
 - [The simulation's check of expiry omitted the 50 ms that the manual allows](check-omits-a-believed-clock.md)
@@ -150,6 +149,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script across tags was never served while other fields of its hash expired](expiring-fields-across-tags.md)
 - [A write never ended while its hash's fields kept expiring](expiring-fields-starve.md)
 - [Expiry events waited for deletions, and for other shards](expiry-events-wait.md)
+- [An export could crash Redis 7.2](export-crashes-older-servers.md)
 - [An export to `s3://` wrote a local folder](export-to-a-local-folder.md)
 - [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](failed-reads-at-a-start.md)
 - [The retry of a failed `WATCH` ended in `EXECABORT`](failed-watch-outlives-retry.md)
@@ -174,6 +174,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
 - [A cell that had been drained got no shards back](former-guest-stays-draining.md)
+- [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
 - [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
 - [A helping cell made further copies while first ones waited](further-copies-before-first-ones.md)
@@ -216,6 +217,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A delayed drain undid its cancel](late-drain-undoes-cancel.md)
 - [A leader whose time trailed did not park before a deadline](late-notice-deadline.md)
 - [AWS took machines late, and their nodes had dropped the notice](late-reclaim-undoes-the-rescue.md)
+- [A late report halted a new child for good](late-report-disputes-a-child.md)
 - [The status believed a stale seed that answered late](late-stale-seed-believed.md)
 - [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
 - [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
@@ -242,20 +244,26 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A new planner let a shard with two histories serve old values](new-planner-ends-a-halt.md)
 - [A new planner let `trust-clocks` through just after a step back](new-planner-trusts-a-step-back.md)
 - [A new machine expired no key for its first 2 s](newcomer-expires-nothing.md)
+- [A newcomer took a waiter's job, and waiters got theirs out of order](newcomer-takes-a-waiters-job.md)
+- [Newcomers waited for a dead cell's planner, and missed the next wave](newcomers-wait-for-a-dead-cell.md)
+- [A parked shard got no spare copy in another cell](no-spare-in-another-cell.md)
 - [A node's memory passed its bound in three ways](node-memory-kept.md)
 - [The nodes' uploads were neither paced nor checked](nodes-uploads-unchecked.md)
 - [A wave with notice lost a cell's shards beside idle machines](notice-beside-a-small-cell.md)
 - [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
+- [A dead machine of another cell stayed in a shard for good](offered-machine-never-dies.md)
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
 - [Old disks of a cell revived shards that had moved](old-disks-of-a-moved-shard.md)
 - [Two old disks from a time of parking revived their shards](old-disks-of-a-parked-shard.md)
+- [A script that published through a gateway of 0.8 closed the subscribers of new ones](old-gateways-script-closes-subscribers.md)
 - [In an upgrade, old gateways starved new ones on shared keys](old-gateways-starve-trains.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
 - [An old program's backup lacked tokens, and had wrong lifetimes](old-program-backs-up.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
 - [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
 - [One machine's clock deleted live keys](one-counter-leaps.md)
+- [A doomed cell was lost since it could not reach the other cell's planner](one-cut-planner-loses-a-cell.md)
 - [A long script that outlasted one key held up short requests of other tags](one-expiry-holds-shard.md)
 - [One clock that was fast at a start let a later jump delete live keys](one-fast-clock-voids-ceiling.md)
 - [One full machine refused growing writes on all its shards](one-full-machine.md)
@@ -265,10 +273,12 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The last writes died if a shard's only new copy crashed while it caught up](only-new-copy-crashes.md)
 - [After an orderly stop, shards with a majority stayed down](orderly-stop-then-zone.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
+- [After an outage, `PUBLISH` and `PUBSUB` miscounted subscribers](outage-counts-no-subscriber.md)
 - [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
 - [An export or a backup replaced another](output-overwritten.md)
 - [An overloaded shard was not parked](overload-not-parked.md)
 - [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
+- [Celery's `get()` of a finished task hung on parked shards](parked-celery-result-hangs.md)
 - [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
 - [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
 - [`PUBSUB` denied a subscriber while its exchange was parked](parked-shard-counts-no-subscriber.md)
@@ -289,6 +299,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
 - [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
 - [Recover failed, or threw rows away, when its survivors had missed splits](recover-after-missed-splits.md)
+- [`recover` had shards that it did not name drop a confirmed transaction](recover-drops-a-confirmed-transaction.md)
 - [`recover` deleted the only copy of the latest writes for a bad block](recover-drops-latest-copy.md)
 - [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](recover-fences-eight.md)
 - [`recover` fenced the machines that it told the operator to bring back](recover-fences-sound-copies.md)
@@ -299,6 +310,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`recover` went on beside running machines](recover-without-a-fence.md)
 - [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
+- [A worker's refused write landed behind the next](refused-write-lands-behind-the-next.md)
 - [A reload of the users ended a gateway with one script twice in an open MULTI](reload-in-a-multi-ends-gateway.md)
 - [The last nodes to stop moved shards into one zone](repairs-while-a-cell-stops.md)
 - [The repeat of an order did not get its first reply](repeats-got-other-replies.md)
@@ -323,6 +335,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Connections outlasted their rights](revoked-user-stays.md)
 - [A few thousand small changes were refused as 24 MiB written](rewrites-count-as-written.md)
 - [A deleted secret went on reading data](rotated-secret-copy.md)
+- [A new cell stayed in two halves](rows-with-one-stamp.md)
 - [No backup could be written to an S3 directory bucket](s3-directory-bucket.md)
 - [No backup or restore worked with an HTTPS server that prefers HTTP/2](s3-http2.md)
 - [A shard's file of over 5 GB could not go to S3](s3-large-file.md)
@@ -331,6 +344,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A full machine refused overwrites of the same size](same-size-refused.md)
 - [One SCAN of an empty database asked every shard](scan-empty-database.md)
 - [`SCAN` failed at one large hash tag](scan-large-tag.md)
+- [`SCAN`, `KEYS` and `DBSIZE` did not wait for a write that was given up](scan-passes-a-late-write.md)
 - [Ordinary scripts on keys of two shards never ended](script-across-shards-never-ends.md)
 - [A script across tags is refused while one of its shards' times is ahead](script-between-shard-times.md)
 - [Scripts in the same millisecond drew the same random numbers](script-random-repeats.md)
@@ -356,6 +370,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
 - [An incremental backup inherited a damaged file, and exited with 0](series-inherits-damage.md)
 - [A replica that had been set aside bore a child without a vote](set-aside-parent-bears-a-blank-child.md)
+- [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
+- [A short stall ran BullMQ's jobs twice, and lost events of socket.io's sharded adapter](short-stall-reruns-and-drops.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
@@ -381,10 +397,12 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A standby in a lost voter's pool kept its shard on four voters](standby-in-a-lost-voters-pool.md)
 - [A half-built standby started again when it was called up](standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](standbys-undone.md)
+- [The status blames silent machines when a voter is missing from an old disk](status-blames-silent-machines.md)
 - [The status counted shards as unavailable while the planner changed](status-during-a-change-of-planner.md)
 - [A shard was lost in a wave while its only staying voter was fetching a copy](staying-voter-still-fetching.md)
 - [A script across tags that took one step on each of many collections was never served](step-on-each-of-many.md)
 - [`SIGUSR1` to all at once left some nodes without a stop record](stop-at-once-leaves-no-record.md)
+- [A cell that was emptied by `SIGTERM` stayed unavailable](stopped-cell-never-says-it-is-vacant.md)
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
 - [One late machine of an old release stopped every upgraded node](straggler-stops-the-fleet.md)
 - [A stray key's expiry ended the follower](stray-expiry-ends-follower.md)
@@ -404,6 +422,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A long title in a password file was a password](title-is-a-password.md)
 - [A refusal used up a token](token-spent-by-a-refusal.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
+- [Four tools succeeded without a recreated shard's keys](tools-pass-over-a-recovery.md)
 - [A trace's `PREEMPTED` counted as stopped](trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](transfer-stalls.md)
 - [Triage went by a shard's first deadline](triage-by-first-deadline.md)
@@ -414,6 +433,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Two inits founded two clusters, and init exited before anything was stored](two-inits.md)
 - [Two restores spliced a collection, hid a flush from each other, or shared an empty cluster](two-jobs-at-once.md)
 - [Two old disks outvoted the good one after 65 s](two-old-disks.md)
+- [After two suspends in a row, a leader ended a new lifetime early](two-suspends-in-a-row.md)
 - [The tests of datagrams failed by chance](udp-port-taken-in-tests.md)
 - [A restore took a failed, torn backup for whole](unconfirmed-backup-restores.md)
 - [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
@@ -425,8 +445,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
 - [A standby that its leader could not reach was called up](unreachable-standby.md)
 - [Sound nodes were unready after a large drain](unready-after-a-drain.md)
+- [The defaults of the chart, the package and the module could lose data](unsafe-defaults-of-deployments.md)
 - [`UNSUBSCRIBE` hid a gap](unsubscribe-hides-a-gap.md)
 - [`UNSUBSCRIBE` ends before the events of confirmed writes have come](unsubscribe-hides-lost-events.md)
+- [An `UNSUBSCRIBE` beside a `SUBSCRIBE` put messages out of order](unsubscribe-reorders-a-tag.md)
 - [An upgrade ended before a new cell's nodes had their turn](upgrade-forgets-a-new-cell.md)
 - [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
@@ -445,6 +467,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A write over many keys never ended while others wrote to some of them](wide-write-starves.md)
 - [Connections without a password stopped those with one](without-password.md)
 - [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
+- [A backlog behind a worker's waiting write wedged its tag](workers-backlog-wedges-its-tag.md)
+- [A pause of their gateway ended Celery's and RQ's workers](workers-quit-at-a-paused-gateway.md)
 - [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
 - [A write behind a waiting `UNSUBSCRIBE` overwrote a confirmed one, 20 s later](write-behind-unsubscribe-lands-late.md)
 - [Doomed voters saved writes that the last survivor never got](writers-outrun-the-survivor.md)

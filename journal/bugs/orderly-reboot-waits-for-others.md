@@ -11,7 +11,7 @@ There is none for a cell that answered until the stop.
 
 **What was tried.** On paper, not waiting for another cell. The nodes see just what they would on images of that stop, after their shards have moved there. The simulation shows stale reads for that, with the plant "witnesses on old disks are enough".
 
-The simulation can draw the like after a power loss. In one seed an added cell lost 7 of 9 machines before it, and no shard of the first cell elected. Its judge does not allow for that wait, so such a seed fails.
+The simulation can draw the like after a power loss. In one seed an added cell lost 7 of 9 machines before it, and no shard of the first cell elected. Its judge [ends that wait by a recovery](../changed-tests/waits-for-a-lost-cell.md), which may lose nothing.
 
 A machine's id or a file's inode would show a copied folder, but a volume that is rolled back in place is the same bit for bit. So any rule that ends this wait lets such a volume serve overwritten values.
 
