@@ -48,6 +48,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [The gateway misses some resent pipelines, and refuses some new ones](resends-are-misjudged.md)
 - [TIME went back between scripts](script-time-goes-back.md)
+- [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
 - [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
@@ -370,7 +371,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
 - [An incremental backup inherited a damaged file, and exited with 0](series-inherits-damage.md)
 - [A replica that had been set aside bore a child without a vote](set-aside-parent-bears-a-blank-child.md)
-- [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
 - [A short stall ran BullMQ's jobs twice, and lost events of socket.io's sharded adapter](short-stall-reruns-and-drops.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)

@@ -1,4 +1,4 @@
-# `recover` gave a sound shard two histories
+# `recover` gave a sound shard two histories (open)
 
 **Found by** the simulation: seed 550 at `b9b9e56c`. Six fresh seeds had shown a milder form.
 
@@ -10,6 +10,8 @@
 
 **Fix.** A node that is still waiting when it gets the fence goes on waiting, as it already gave up the claim of a graceful stop.
 
-**Cost.** Such a shard is always rebuilt, though it might have returned by itself. If the command is interrupted after its fence, it must be run again.
+**Cost.** Such a shard is always rebuilt, though it might have returned by itself. If the command is interrupted after its fence, it must be run again with `--accept-data-loss`, or the nodes restarted. Its error advises waiting, which no longer helps.
+
+**What is left.** A model reader found two gaps, and neither has been run. A node forgets this at a restart, so voters that restart during the recovery can still elect. And a node may begin to wait only after the fence.
 
 **Test.** `TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt`, which failed before. It was not tried on real processes, and has no planted bug.
