@@ -32,6 +32,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Two machines can move a cell's time on, and end lifetimes early](lifetimes-end-early.md)
+- [`recover` sometimes has no names for a lost cell](lost-cell-loses-its-names.md)
 - [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
 - [Machines that miss the tie of two cells' clocks lose a shard](missed-tie-loses-a-shard.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
