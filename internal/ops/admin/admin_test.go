@@ -29,6 +29,8 @@ type fleet struct {
 	uncounted   bool
 	pending     []wire.Pending
 	silentCells []cluster.CellSummary
+	// unwritten counts the descriptions in which the second cell's row is still the founding's.
+	unwritten int
 	// added lists the second cell, whatever the spec says.
 	added    bool
 	commands []string
@@ -81,6 +83,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 			break
 		}
 		status := &wire.CellStatus{Cell: self.Cell, Shards: wire.ShardCounts{Total: 1, Healthy: 1}, Troubles: []wire.Trouble{{Nodes: []cluster.NodeID{2}, Why: "no pool has room"}}}
+		status.Shards.BySafeCopies[cluster.ReplicationFactor] = 1
 		for _, m := range cell {
 			status.Machines = append(status.Machines, wire.MachineStatus{Machine: m, Replicas: f.replicas})
 		}
@@ -113,6 +116,10 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 	case *wire.Rebuild:
 		f.commands = append(f.commands, self.Name+" rebuilds")
 		return &wire.Done{Shard: q.Replica.Shard}
+	}
+	if f.unwritten > 0 {
+		f.unwritten--
+		atlas[1].Required = cluster.Format7
 	}
 	if !f.added {
 		atlas = atlas[:min(f.spec.Cells, 2)]

@@ -80,8 +80,8 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (cluster.Spec, e
 	return d.Spec, nil
 }
 
-// AwaitFounding returns once a new cluster would outlive a restart of every node, since its
-// founders have stored their shards. It fails if the seeds have ended up in different clusters.
+// AwaitFounding returns once a new cluster would outlive a restart of every node, since its founders have stored
+// their shards, and could be recovered from the loss of a cell. It fails if the seeds have ended up in different clusters.
 func (c *Client) AwaitFounding(ctx context.Context) error {
 	for {
 		status, err := c.Status(ctx)
@@ -89,16 +89,42 @@ func (c *Client) AwaitFounding(ctx context.Context) error {
 		case errors.Is(err, transport.ErrTwoClusters):
 			return err
 		case err == nil && status.stored():
-			return nil
+			if err = c.checkAcquainted(ctx, status); err == nil {
+				return nil
+			}
 		case err == nil:
 			err = errors.New(Goal{}.unmet(status))
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("the cluster is founded, but not all its machines have stored their shards: %w: %w", err, ctx.Err())
+			return fmt.Errorf("the cluster is founded, but not ready: %w: %w", err, ctx.Err())
 		case <-time.After(quickResend):
 		}
 	}
+}
+
+// checkAcquainted fails while a planner has only the founding's row of a cell. That lists a few machines, without their names.
+func (c *Client) checkAcquainted(ctx context.Context, s *Status) error {
+	if len(s.Cells) == 1 {
+		return nil
+	}
+	var planners []cluster.Contact
+	for _, m := range s.Machines {
+		if m.ID == s.Cells[m.Cell].Planner {
+			planners = append(planners, m.Contact())
+		}
+	}
+	answers, err := askAll[wire.Description](ctx, c, s.Spec.ID, planners, c.timeout, &wire.Describe{})
+	if err != nil {
+		return fmt.Errorf("ask the planners: %w", err)
+	}
+	unwritten := func(row cluster.CellSummary) bool { return row.Stamp == 0 && row.Required >= cluster.Format7 }
+	for _, planner := range planners {
+		if d := answers[planner.ID]; d == nil || slices.ContainsFunc(d.Atlas, unwritten) {
+			return errors.New("its cells do not yet know each other's machines")
+		}
+	}
+	return nil
 }
 
 // stored reports whether every shard takes writes, with five voters, less one for each founder that has died or is leaving.

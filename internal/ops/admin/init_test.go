@@ -76,6 +76,17 @@ func TestAFoundingEndsOnceTheFoundersHaveStoredTheirShards(t *testing.T) {
 	})
 }
 
+func TestAFoundingEndsOnceTheCellsKnowEachOthersMachines(t *testing.T) {
+	f := newFleet(t, twoCells)
+	f.change(func() { f.unwritten = 20 })
+	err := f.AwaitFounding(t.Context())
+	f.change(func() {
+		if err != nil || f.unwritten > 0 {
+			t.Errorf("it ended %d answers early: %v", f.unwritten, err)
+		}
+	})
+}
+
 func TestASecondInitWaitsOnlyForAFoundingThatIsUnderWay(t *testing.T) {
 	for _, founding := range []bool{true, false} {
 		t.Run(strconv.FormatBool(founding), func(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 // A shard that `recover` has recreated serves without its keys, and earlier backups may have the last copy of those.
 // So until it is refilled, or the operator gives them up, no backup is whole: none displaces those earlier ones.
 
-var errNotRefilled = errors.New("restore the lost keys from an earlier backup, and then take a new one. To do without them, pass --accept-data-loss once")
+var errNotRefilled = errors.New("restore the lost keys from an earlier backup, and then take a new one. If they have come back another way, or to do without them, pass --accept-data-loss once")
 
 // recovered has the last recovery of some shards.
 type recovered map[cluster.HashRange]cluster.ReplicaID

@@ -82,6 +82,9 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 	if err == nil {
 		err = k.checkUnrecovered(session, c.to)
 	}
+	if err == nil {
+		err = c.to.noteRefilled(session, k.turn.recoveries)
+	}
 	if err = cmp.Or(err, c.checkNoneSilent()); err == nil {
 		o.Fleeting, err = k.from.persist(session, k.turn.Fenced)
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/rdb/rdbtest"
@@ -509,5 +510,19 @@ func TestACutOverNoticesARecoverySinceItsComparison(t *testing.T) {
 				wantError(t, b.cutOver(named(source), false), "lost:0")
 			}
 		})
+	}
+}
+
+func TestACutOverShowsThatARecreatedShardHasItsKeysBack(t *testing.T) {
+	t.Parallel()
+	b, source := newBench(t, 2), startValkey(t)
+	shard := b.shards.Shard(1)
+	shard.Recovery = 7
+	source.do("debug populate 20 cart")
+	r := b.follow(named(source))
+	must(t, b.cutOver(named(source), false))
+	await(t, "the follower to end", r.hasEnded)
+	if !command.IsRefilled(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}, shard.Span) {
+		t.Error("every backup of the cluster would be partial")
 	}
 }

@@ -164,6 +164,23 @@ func (t *Target) recoveries(ctx context.Context) (all []int64, err error) {
 	return slices.Compact(all), err
 }
 
+// noteRefilled records that the shards which some recoveries recreated have all their keys, so that backups are whole again.
+func (t *Target) noteRefilled(ctx context.Context, recoveries []int64) error {
+	if len(recoveries) == 0 {
+		return nil
+	}
+	k := command.Keyspace{Ask: func(to cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+		return t.ask(ctx, to, write, args)
+	}}
+	return t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		v, err := t.ask(ctx, shard, false, command.RecoveryArgs())
+		if err != nil || !slices.Contains(recoveries, v.Int) {
+			return err
+		}
+		return k.NoteRefilled(shard, cluster.ReplicaID(v.Int))
+	})
+}
+
 func (t *Target) pactAt(ctx context.Context, shard cluster.HashRange) (command.Pact, error) {
 	v, err := t.ask(ctx, shard, false, command.PlanArgs())
 	if err != nil || len(v.Items) == 0 {

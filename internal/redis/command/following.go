@@ -183,7 +183,7 @@ func lapsedUntil(x *request) cluster.Millis {
 
 // passesDoor reports whether a shut shard takes a write. These change no key, or finish what began before it was shut.
 func (s *Spec) passesDoor() bool {
-	return slices.Contains([]string{"_pact", "_cutover", "_plan", "_follow", "_wipe", "_apply", "_load", "_listen", "_notify", "_events"}, s.Name)
+	return slices.Contains([]string{"_pact", "_cutover", "_plan", "_follow", "_wipe", "_apply", "_load", "_listen", "_notify", "_events", "_refilled"}, s.Name)
 }
 
 // runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
