@@ -31,7 +31,7 @@ At first a node waited for a tie only if it knew of the call for help. A simulat
 
 A model tester then found that voters' reads had been missed: `TTL`, `TIME` and idle times were off by the distance (`TestVotersTellWhatIsLeftOfALifetimeAfterATie`, `reads_take_another_cells_time.py`).
 
-With `-all-seeds`, one seed of that test (`TestOpenBugMachinesThatMissATieLoseAShard`) loses a shard while the helping machines hear no atlas. That has not been traced.
+Some seeds of that test lost a shard, for [another reason](missed-tie-loses-a-shard.md).
 
 **Its cost.** The first rescue between parted cells waits for a round trip, and for the planners' next tidings, which come each second. A write that is in flight at the leap may be refused as late.
 If a cell dies between its call for help and the tie, copies that it salvaged in that round trip go by the other's time.

@@ -27,7 +27,7 @@ type guests struct {
 
 // tick begins a round when one is due. It needs no wake-up of its own, since the roster's are as frequent.
 func (g *guests) tick(p *planner.Planner) {
-	if g.now.Mono < g.next || (!g.cells.grown() && len(g.roster.Known()) == len(g.roster.Peers())) {
+	if g.now.Mono < g.next || (!g.cells.grown() && len(g.sought) == 0 && len(g.roster.Known()) == len(g.roster.Peers())) {
 		return
 	}
 	g.next, g.sought = g.now.Mono.Truncate(roster.WatchInterval)+roster.WatchInterval, nil
@@ -95,11 +95,16 @@ func (g *guests) need(ids ...cluster.NodeID) []cluster.NodeID {
 	return g.sought[before:]
 }
 
-// meet asks a node at once about itself and the machines that it names.
-func (g *guests) meet(from cluster.NodeID, named ...cluster.NodeID) {
-	if !g.cells.grown() {
-		return
+// meet asks a stranger at once about itself, if it may be of another cell.
+func (g *guests) meet(from cluster.NodeID) {
+	if g.cells.grown() {
+		g.ask(from)
 	}
+}
+
+// ask asks a node at once about itself and the machines that it names. An order to fetch may be the first sign
+// that cells share shards, so it does not wait for the atlas to say so.
+func (g *guests) ask(from cluster.NodeID, named ...cluster.NodeID) {
 	if ids := slices.Concat(g.need(from), g.need(named...)); len(ids) > 0 {
 		g.tell(from, &wire.GuestQuery{Nodes: ids})
 	}

@@ -30,39 +30,43 @@ func TestThreeCellsWithThreeTimesKeepTheirLifetimes(t *testing.T) {
 	}
 }
 
-// The cell that is ahead takes the shards, and only its planner hears of the tie for a minute. Some seeds lose a shard. In the others no lifetime may move.
-func TestOpenBugMachinesThatMissATieLoseAShard(t *testing.T) {
-	lost := 0
-	defer func() {
-		if lost > 0 && !t.Failed() {
-			t.Skipf("expected to fail: %d seeds lost a shard (journal/bugs/missed-tie-loses-a-shard.md)", lost)
-		}
-	}()
+// deafenHelpers keeps the atlases that have some row from all machines of the second cell but its planner.
+func (s *stage) deafenHelpers(to func(cluster.CellSummary) bool) (release func(deliver bool)) {
+	status, _ := s.askStatus(1)
+	deaf := slices.DeleteFunc(s.inCell(1), func(m *machine) bool { return m.id == status.Planner })
+	hasRow := func(c wire.Control) bool {
+		news, ok := c.(*wire.AtlasNews)
+		return ok && slices.ContainsFunc(news.Rows, to)
+	}
+	return s.ensnare(func(_, to *host, f *wire.Frame) bool {
+		return slices.Contains(deaf, s.machineAt(to)) && slices.ContainsFunc(f.Control, hasRow)
+	})
+}
+
+// The cell that is ahead takes the shards, and only its planner hears of the tie for a minute.
+func TestMachinesThatMissATieKeepShardsAndLifetimes(t *testing.T) {
 	inFoundedCells(t, 6, func(s *stage) {
-		defer func() {
-			if cause := recover(); cause != nil && asFailure(cause).Check != lostNeedlessly {
-				panic(cause)
-			} else if cause != nil {
-				lost++
-			}
-		}()
 		s.near = s.gateways[0]
 		s.partTimes(0, 5*time.Minute)
 		s.keepsLifetimes(t, func() {
-			status, _ := s.askStatus(1)
-			deaf := slices.DeleteFunc(s.inCell(1), func(m *machine) bool { return m.id == status.Planner })
-			hasTie := func(c wire.Control) bool {
-				news, ok := c.(*wire.AtlasNews)
-				return ok && slices.ContainsFunc(news.Rows, func(row cluster.CellSummary) bool { return len(row.Ties) > 0 })
-			}
-			release := s.ensnare(func(_, to *host, f *wire.Frame) bool {
-				return slices.Contains(deaf, s.machineAt(to)) && slices.ContainsFunc(f.Control, hasTie)
-			})
+			release := s.deafenHelpers(func(row cluster.CellSummary) bool { return len(row.Ties) > 0 })
 			s.mustOutlive(s.inCell(0))
 			s.pass(30 * time.Second)
 			release(false)
 			s.pass(5 * time.Second)
 		})
+	})
+}
+
+// Their planner gets no order to fetch, so they cannot copy from it.
+func TestMachinesThatMissACallForHelpFetchItsShards(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		planner := s.plannerOf(1)
+		s.deafenHelpers(func(row cluster.CellSummary) bool { return row.Open })
+		s.ensnare(func(_, to *host, f *wire.Frame) bool {
+			return to == &planner.host && slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, ok := c.(*wire.Fetch); return ok })
+		})
+		s.mustOutlive(s.inCell(0))
 	})
 }
 
