@@ -168,3 +168,10 @@ func TestOpenBugAMachineWithRoomOnlyForRemovalsDropsABackupsSnapshots(t *testing
 		t.Skip("expected to fail: a backup loses its cut at the next removal across shards (journal/bugs/full-fleet-has-no-backup.md)")
 	}
 }
+
+func TestOpenBugAFullMachineKeepsTheSnapshotsOfAKilledBackupForMinutes(t *testing.T) {
+	n := fetchingNode(t, nil)
+	if n.env.Disk = (&diskWith{free: leastReserve - 1}); n.space.keepsCutsFor() > time.Minute {
+		t.Skip("expected to fail: what clients delete meanwhile frees no space (journal/bugs/full-fleet-has-no-backup.md)")
+	}
+}

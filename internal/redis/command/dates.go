@@ -1,6 +1,7 @@
 package command
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -59,7 +60,26 @@ func (s Shifts) At(first []byte, t cluster.Millis) cluster.Millis {
 	return shifted(t, s[rowHash(first)])
 }
 
-// Told does the same for a reading of TIME, and a shard that starts at a hash.
+// ForTold returns the shifts for a reading of TIME, given an image's states and its age as in Run.
+// Those for expiries are off by the time between two shards' answers, in which a reading could repeat.
+func (s Shifts) ForTold(states []byte, age time.Duration) Shifts {
+	if len(s) == 0 {
+		return s
+	}
+	m, err := decodeImage(states, cluster.Format6, nodeSpread.Add(age))
+	if err != nil {
+		return s
+	}
+	exact := maps.Clone(s)
+	for _, shard := range m.shards {
+		if shard.sameDate {
+			exact[shard.first] = m.lead - shard.lead
+		}
+	}
+	return exact
+}
+
+// Told is At for a reading of TIME, and a shard that starts at a hash.
 func (s Shifts) Told(hash uint64, t eval.Micros) eval.Micros {
 	if t == 0 {
 		return 0

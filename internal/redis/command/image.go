@@ -104,6 +104,8 @@ type shardState struct {
 	now, lead    cluster.Millis
 	// apart means that its time is on another scale than the first shard's.
 	apart bool
+	// sameDate means that the two agree on the date, so that their leads convert a reading of TIME exactly.
+	sameDate bool
 }
 
 // decodeImage takes how far the times of one cell's shards can differ in it.
@@ -123,9 +125,11 @@ func decodeImage(b []byte, format cluster.Format, spread cluster.Millis) (*image
 				m.now, m.lead = s.now, s.lead
 			}
 			s.apart = s.lead != m.lead || max(s.now-m.now, m.now-s.now) > spread
+			later := (s.now + s.lead) - (m.now + m.lead)
+			s.sameDate = max(later, -later) <= spread
 			instant, seed := eval.Micros(r.Uint()), [2]uint64{r.Uint(), r.Uint()}
-			if !s.apart {
-				m.latest = max(m.latest, instant)
+			if s.sameDate {
+				m.latest = max(m.latest, instant+eval.MicrosOf(s.lead-m.lead))
 			}
 			if !found && !asked[s.first] && !s.apart {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true

@@ -63,3 +63,41 @@ func TestAScriptTakesNoOtherCellsTimeThoughTheirLeadsAgree(t *testing.T) {
 		})
 	}
 }
+
+// firstFall has scripts of several shards add their TIME to one list, and returns the place of the first that did not rise, or zero.
+func firstFall(w *world, keys []string, list string) int64 {
+	const push = "local t = redis.call('TIME') t = string.format('%d%06d', t[1], t[2]) redis.call('SET', KEYS[1], t) return redis.call('RPUSH', KEYS[2], t)"
+	for i := range 24 {
+		w.want(one("eval", push, "2", fmt.Sprintf("{%s}own", keys[i*i/3%len(keys)]), list), strconv.Itoa(i+1))
+	}
+	const fell = "local all = redis.call('LRANGE', KEYS[1], 0, -1) for i = 2, #all do if all[i] + 0 <= all[i-1] + 0 then return i end end return 0"
+	return w.value(one("eval", fell, "1", list)).Int
+}
+
+func TestTimeRisesAmongScriptsOfCellsWhoseRunningTimesDiffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 8)
+		k := w.keysApart(4)
+		w.cluster.Shard(w.shardOf(k[1])).Lead, w.cluster.Shard(w.shardOf(k[2])).Lead = 3*3600_000, -2*3600_000
+		for _, list := range k {
+			if at := firstFall(w, k, list); at != 0 {
+				t.Errorf("it did not rise at entry %d of %s", at, list)
+			}
+		}
+		w.settled()
+	})
+}
+
+func TestOpenBugTimeFallsAmongScriptsOfCellsWhoseDatesDiffer(t *testing.T) {
+	var at int64
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 8)
+		k := w.keysApart(4)
+		w.cluster.Shard(w.shardOf(k[1])).Skew = time.Hour
+		at = firstFall(w, k, k[0])
+		w.settled()
+	})
+	if at != 0 {
+		t.Skip("expected to fail: each script is told the date of its first key's cell (journal/bugs/script-time-goes-back.md)")
+	}
+}

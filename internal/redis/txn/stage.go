@@ -93,8 +93,9 @@ func (c *computation) stage() {
 			shares[i].Require(c.visits[i].versions, c.timeIn(p, r, r.Expired), c.timeIn(p, r, r.Unexpired))
 		}
 	}
+	shifts := r.Shifts.ForTold(c.image.states, c.age())
 	for _, changes := range r.Changes {
-		shares[c.partAt(changes.Hash).index].Stage(changes.Changes, r.Shifts.Told(changes.Hash, r.Told))
+		shares[c.partAt(changes.Hash).index].Stage(changes.Changes, shifts.Told(changes.Hash, r.Told))
 		c.patience += time.Duration(len(changes.Changes)>>10) * patiencePerKiB
 	}
 	var asks []ask
