@@ -1,4 +1,4 @@
-# Waiters on several tags get a burst of jobs one by one (open)
+# Waiters on several tags get a burst of jobs one by one
 
 **Found by** a model tester, on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** By reading: such a waiter [keeps its turn](newcomer-takes-a-waiters-job.md) until it is answered, and each pop takes two rounds.
 
-**Fix.** None was tried.
+**Fix.** A gateway runs its transactions on one key in order, and in trains. So such a try passes the turn on once it is submitted, if the next waiter's is a transaction too.
+The first try after a watch still goes alone, since it may come too early. A try on one tag, which could overtake, waits for them all. The bursts now take 0.07 to 0.1 s on a busy machine.
 
-**Test.** `test/faults/waiters_across_tags_go_one_by_one.py`, which is expected to fail.
+**Cost.** Transactions that a shard's failure sends back to the yard may come in another order, so two waiters of one burst can then swap their jobs.
+
+**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `waiters_across_tags_go_one_by_one.py` and `waiters_across_tags_swap_jobs.py` in `test/faults`.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,5 +108,56 @@ func TestAStoppingGatewayClosesRedisPyBehindAReply(t *testing.T) {
 			t.Errorf("the close came after %v", time.Since(began))
 		}
 		idle.expectClosed()
+	})
+}
+
+func resultOf(ago time.Duration) string {
+	return `{"date_done":"` + time.Now().Add(-ago).UTC().Format(time.RFC3339Nano) + `"}`
+}
+
+func TestCeleryGetsNoResultOfAnEarlierRun(t *testing.T) {
+	const task, subscribed = "celery-task-meta-1", "*[$subscribe $celery-task-meta-1 1]"
+	for _, c := range []struct {
+		ago, joinIn     time.Duration
+		heard, recalled bool
+	}{
+		{ago: 2 * time.Second},
+		{heard: true},
+		{heard: true, joinIn: 3 * time.Second},
+		{ago: time.Second / 2, recalled: true},
+		{ago: 5 * time.Second, joinIn: 3 * time.Second, recalled: true}, // its write may have waited in the same stall
+	} {
+		withSlowCalls(t, "_listen", func(uint64) time.Duration { return c.joinIn }, func(t *testing.T, dial, dialSlow func() *peer) {
+			sub, worker, result := dialSlow().as("redis-py"), dial(), resultOf(c.ago)
+			message := "*[$message $" + task + " $" + strings.ReplaceAll(result, `"`, `\`) + "]"
+			if worker.do("set", task, result); c.heard {
+				worker.do("del", task)
+				sub.block("subscribe " + task).expect(subscribed)
+				time.Sleep(time.Second / 10)
+				worker.do("set", task, result)
+				worker.do("publish", task, result)
+				sub.block("unsubscribe "+task).expect(message, "*[$unsubscribe $"+task+" 0]")
+			}
+			sub.block("subscribe " + task).expect(subscribed)
+			time.Sleep(time.Second)
+			if sub.block("ping"); c.recalled {
+				sub.expect(message)
+			}
+			if got := sub.read().String(); !strings.Contains(got, "pong") {
+				t.Errorf("%+v: it got %s", c, got)
+			}
+		})
+	}
+}
+
+func TestOpenBugCeleryGetsARecentResultOfAnEarlierRun(t *testing.T) {
+	openBug(t, "a result from before the SUBSCRIBE came as a message", func(t *testing.T) bool {
+		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
+		defer stop()
+		sub := dial().as("redis-py")
+		sub.do("set", "celery-task-meta-1", resultOf(0))
+		time.Sleep(time.Second / 2)
+		sub.block("subscribe celery-task-meta-1").read()
+		return strings.Contains(sub.block("ping").read().String(), "message")
 	})
 }

@@ -117,3 +117,29 @@ func TestAWaiterWhoseFirstLookIsSlowKeepsItsTurn(t *testing.T) {
 		second.expect("*[$jobs $b]")
 	})
 }
+
+func TestWaitersAcrossTagsGetABurstTogetherAndInOrder(t *testing.T) {
+	const count = 64
+	for _, c := range [][2]string{{"blpop high jobs 0", "*[$jobs $%d]"}, {"blmove jobs working left right 0", "$%d"}} {
+		far := farAway()
+		withClients(t, far, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+			var waiters []*peer
+			push := []string{"rpush jobs"}
+			for i := range count {
+				waiters, push = append(waiters, dial().block(c[0])), append(push, fmt.Sprint(i))
+			}
+			last := dial().block("blpop jobs 0")
+			time.Sleep(5 * time.Second)
+			began := time.Now()
+			dial().block(strings.Join(push, " ") + " last")
+			for i, waiter := range waiters {
+				waiter.expect(fmt.Sprintf(c[1], i))
+			}
+			last.expect("*[$jobs $last]")
+			if rounds := time.Since(began) / (time.Second / 10); rounds > count/2 {
+				t.Errorf("%q took %d rounds", c[0], rounds)
+			}
+			time.Sleep(time.Minute) // for the calls that release keys
+		})
+	}
+}

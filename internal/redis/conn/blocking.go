@@ -45,6 +45,7 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 			b.deadline = b.since + block.Timeout
 		}
 		c.shared.blocked.Add(1)
+		c.pipe.volley.beginWait(c.pipe, block.Timeout)
 		c.shared.lines.Arrive(&b.seat)
 		if c.blocking = true; c.pipe.in.closed {
 			c.pipe.hangUp()
@@ -103,13 +104,14 @@ func readOfPins(waits []command.Wait) (op, command.Args) {
 // to be empty, or if the try would be a transaction.
 func (b *blocker) start() {
 	b.seat.Takes, b.seat.Wake = b.block.Takes, b.pipe.host.Wake
+	b.seat.Spans, b.seat.PlainFirst = opOf(b.args).others != nil, b.block.First != nil
 	for _, w := range b.block.Waits {
 		b.seat.Keys = append(b.seat.Keys, waiting.Key{Tag: cluster.Hash(w.Key), Body: w.Body(b.tx.db)})
 	}
 	switch sight := b.shared.lines.Look(b.seat.Keys); {
 	case sight.Awaited && b.block.Look != nil:
 		b.wait()
-	case b.block.Look != nil && (sight.Watched || (opOf(b.args).others != nil && (b.block.First == nil || b.poppedLater))):
+	case b.block.Look != nil && (sight.Watched || (b.seat.Spans && (b.block.First == nil || b.poppedLater))):
 		b.look()
 	default:
 		b.try()
@@ -147,7 +149,7 @@ func opOf(args command.Args) op {
 
 // try sends the command. A pop on several tags is a transaction, unless its first key has something.
 func (b *blocker) try() {
-	if b.block.First == nil || opOf(b.args).others == nil || (!b.seat.CalledByFirst() && (b.seat.Called() || b.poppedLater)) {
+	if b.block.First == nil || !b.seat.Spans || (!b.seat.CalledByFirst() && (b.seat.Called() || b.poppedLater)) {
 		b.tryWhole()
 		return
 	}
@@ -165,12 +167,16 @@ func (b *blocker) send(args command.Args, ifNil func()) {
 		}
 		if isNil(reply) {
 			b.shared.lines.Missed(&b.seat)
+		} else {
+			b.shared.lines.Found(&b.seat)
 		}
 		return isNil(reply)
 	}, ifNil)
 	// A call on one tag gets to its leader before the line's next watch or try. Any other may not, until it is answered.
 	if b.pipe.send(); o.others == nil && b.pipe.inFlight > 0 {
 		b.shared.lines.Leave(&b.seat)
+	} else if b.pipe.batched {
+		b.shared.lines.Queued(&b.seat)
 	}
 }
 
@@ -253,6 +259,7 @@ func (b *blocker) waited() {
 
 func (b *blocker) finish(reply []byte, err error) {
 	b.blocking = false
+	b.pipe.volley.endWait(b.pipe.now)
 	b.shared.blocked.Add(-1)
 	b.conclude(b.args, reply, err)
 }

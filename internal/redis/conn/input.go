@@ -16,8 +16,8 @@ import (
 const (
 	// aheadBytes bounds what is read ahead for a connection, except for a probe, a ban that awaits calm, or a client that has yet to read.
 	aheadBytes = 4 << 20
-	// idleAheadBytes is the buffer of a read ahead that may wait for long.
-	idleAheadBytes = 512
+	// idleAheadBytes is the buffer of a read ahead that may wait for long. It may get the start of the next pipeline.
+	idleAheadBytes = openingBytes
 	// jamTime is how long a client may read no reply while the gateway can take no more of its input.
 	jamTime = 5 * time.Second
 )
@@ -49,6 +49,8 @@ type input struct {
 	// came is how the reader's latest input did.
 	came Arrival
 	flow flow
+	// emptyAt is when a read was last asked for that found the socket empty.
+	emptyAt time.Duration
 	// opens means that the reader's next input begins a volley.
 	opens bool
 	// streaming means that a read has filled its buffer since the commands were last sent.
@@ -100,6 +102,9 @@ func (c *Conn) Receive(n int, a Arrival) {
 	in, p := &c.in, &c.pipe
 	// Input that waited to be accepted, or while a thread was asking for it, shows that the gateway stood still.
 	stoodStill := a.From == 0 || a.At-in.lentAt > p.shared.WriteHold
+	if a.Gap && a.From != 0 {
+		in.emptyAt = in.lentAt
+	}
 	ahead := in.ahead
 	if in.ahead, in.lentAt, p.sight.checked = nil, 0, a.At; in.over {
 		return

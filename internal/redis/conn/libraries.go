@@ -22,6 +22,8 @@ type library struct {
 	shares bool
 	// reconnects means that it goes on after any lost connection, and sends no job again.
 	reconnects bool
+	// guarded means that its writes check a lock, or only take a job, so that a late one undoes nothing.
+	guarded bool
 }
 
 var libraries = []library{
@@ -30,7 +32,7 @@ var libraries = []library{
 	{drivers: []string{"redis-py"}, sent: byRQ},
 	{drivers: []string{"", "redis-rb", "redis-client"}, sent: bySidekiq},
 	{drivers: []string{"node-redis", "ioredis"}, sent: bySocketIO, shares: true},
-	{drivers: []string{"node-redis", "ioredis"}, sent: byBullMQ, shares: true},
+	{drivers: []string{"node-redis", "ioredis"}, sent: byBullMQ, shares: true, guarded: true},
 }
 
 var (
@@ -48,19 +50,6 @@ var (
 func byCelery(spec *command.Spec, args, names command.Args) bool {
 	return anyWith(names, bytes.Contains, celeryMarks) ||
 		(spec.Name == "lpush" && bytes.HasPrefix(args[2], []byte(`{"body": `)) && bytes.Contains(args[2], []byte(`"delivery_tag": `)))
-}
-
-// recallOf returns a read of the key that has a topic's last message, if that is one of Celery's results, or else nil.
-// Its get() awaits no confirmation, and would wait for good for a result that was published before that.
-func (c *session) recallOf(t command.Topic) []byte {
-	if t.Kind != command.Channel || !strings.HasPrefix(c.pipe.labels.Load().library, "redis-py") || !strings.Contains(t.Name, "celery-task-meta-") {
-		return nil
-	}
-	get := command.Words("get", t.Name)
-	if c.login.user.Check(command.Lookup(get[0]), get) != nil {
-		return nil
-	}
-	return command.Body(c.tx.db.In(get))
 }
 
 func byCeleryWorker(spec *command.Spec, args, names command.Args) bool {
@@ -108,7 +97,7 @@ var unnamedLibraries = librariesOn("")
 
 // recognize notes whether the command in hand is such a library's.
 func (c *session) recognize(spec *command.Spec, args command.Args) {
-	if c.worker = c.wholly; len(c.libraries) == 0 {
+	if c.worker, c.guarded = c.wholly, false; len(c.libraries) == 0 {
 		return
 	}
 	names, step := spec.KeysIn(args)
@@ -119,7 +108,7 @@ func (c *session) recognize(spec *command.Spec, args command.Args) {
 	}
 	for _, l := range c.libraries {
 		if (!c.wholly || l.reconnects) && l.sent(spec, args, names) {
-			c.worker, c.wholly = true, !l.shares
+			c.worker, c.wholly, c.guarded = true, !l.shares, l.guarded
 			c.pipe.retries.reconnects = c.pipe.retries.reconnects || l.reconnects
 		}
 	}

@@ -52,6 +52,8 @@ type op struct {
 	behindFence func(tag uint64) bool
 	// patient means that it may wait, if it is alone. One that persists is a worker's, and may in any company.
 	patient, persists bool
+	// guarded is its library's.
+	guarded bool
 	// insured means that it has a token of the gateway's, and hidesToken that its reply ends with one for that.
 	insured, hidesToken bool
 	// forbidden means that its user has lost a right to it since it came.
@@ -362,6 +364,7 @@ func (p *pipeline) takeOutput() []byte {
 		return nil
 	}
 	p.reportBans()
+	p.volley.noteOutput(p)
 	out := p.out[:len(p.out)-p.keptBack()]
 	p.out, p.spareOut, p.writing = append(p.spareOut, p.out[len(out):]...), nil, len(out)
 	return out

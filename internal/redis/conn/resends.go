@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 // No client says what its timeout is, so a pipeline may outlast it. Several libraries then close the connection, and send it all again.
 // So a gateway remembers how a pipeline began whose client has left it after its hold. The next that begins with the same bytes does
 // not run, and its writes get UNKNOWN. That is true of a resend, and of another caller's too.
+// It is forgotten once one has had those replies, since a resend may be left in its turn.
 
 const (
 	// openingBytes of a pipeline come in its first packet.
@@ -35,9 +37,12 @@ type opening struct {
 // volley is what a client has sent since it last had all its replies.
 type volley struct {
 	opening
-	began time.Duration
+	// began leaves out the long waits that its client has asked for. One is under way since waitsSince, unless that is zero.
+	began, waitsSince time.Duration
 	// exposed means that one of its writes would apply again.
 	exposed bool
+	// resent means that it is taken for one that was left, and has yet to be answered.
+	resent bool
 }
 
 // abandoned are the volleys that may be sent again. It is safe for concurrent use.
@@ -63,15 +68,15 @@ func (a *abandoned) add(o opening, now time.Duration) {
 	a.until.Store(int64(now + resendTime))
 }
 
-// take reports whether a volley with some opening was left just now, and forgets that one.
-func (a *abandoned) take(o opening, now time.Duration) bool {
+// find reports whether a volley with some opening was left just now, and may forget that one.
+func (a *abandoned) find(o opening, now time.Duration, forget bool) bool {
 	if int64(now) >= a.until.Load() {
 		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	i := slices.IndexFunc(a.left, func(v leftVolley) bool { return v.opening == o && now-v.at < resendTime })
-	if i >= 0 {
+	if i >= 0 && forget {
 		a.left = slices.Delete(a.left, i, i+1)
 	}
 	return i >= 0
@@ -81,14 +86,33 @@ func (a *abandoned) take(o opening, now time.Duration) bool {
 func (c *session) beginVolley(input []byte) {
 	p, first := c.pipe, input[:min(len(input), openingBytes)]
 	p.volley = volley{opening: opening{c.login.user.Name, c.tx.db, len(first), xxhash.Sum64(first)}, began: p.now}
-	if c.shared.abandoned.take(p.volley.opening, p.now) {
+	if p.volley.resent = c.shared.abandoned.find(p.volley.opening, p.now, false); p.volley.resent {
 		p.bans.addResent()
+	}
+}
+
+// beginWait is for a command that blocks, with a timeout or zero. A client that asks for more than a hold has no shorter patience.
+func (v *volley) beginWait(p *pipeline, timeout time.Duration) {
+	if timeout == 0 || timeout > p.shared.WriteHold {
+		v.waitsSince = p.now
+	}
+}
+
+func (v *volley) endWait(now time.Duration) {
+	v.began, v.waitsSince = v.began+now-cmp.Or(v.waitsSince, now), 0
+}
+
+// noteOutput is for when replies are about to be written.
+func (v *volley) noteOutput(p *pipeline) {
+	if v.resent && !p.hungUp && p.caughtUp() {
+		v.resent = false
+		p.shared.abandoned.find(v.opening, p.now, true)
 	}
 }
 
 // leave is for when the client has closed. A lone command is answered within its hold, or waits because its client wants that.
 func (v *volley) leave(p *pipeline) {
-	if v.exposed && p.company > 1 && p.now-v.began > p.shared.WriteHold && !p.caughtUp() {
+	if v.exposed && p.company > 1 && cmp.Or(v.waitsSince, p.now)-v.began > p.shared.WriteHold && !p.caughtUp() {
 		p.shared.abandoned.add(v.opening, p.now)
 	}
 }

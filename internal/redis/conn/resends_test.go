@@ -69,3 +69,43 @@ func TestAClientThatLeavesALongWaitMayBeginItAgain(t *testing.T) {
 		w.finish()
 	})
 }
+
+func TestAPipelineThatWasLeftInAWaitThatItAskedForRunsAgain(t *testing.T) {
+	for _, pipeline := range [][]string{{"set alive 1", "blpop none 4"}, {"set alive 1", "blpop none 2.8", "blpop none 0.5", "set idle 1"}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.abandon(pipeline)
+			again := w.dial()
+			if again.ask(pipeline...); again.replies[0].Err() != nil {
+				t.Errorf("%q got %s", pipeline, again.replies)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAResendIsKnownAfterABlockingCommandAndAfterOthers(t *testing.T) {
+	for _, resends := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			w, pipeline := newWorld(t, 1, Options{}), slowly("incr n", 10)
+			first := w.dial()
+			if resends == 1 {
+				first.ask("blpop none 0.3")
+			}
+			first.send(pipeline...)
+			w.run(3 * time.Second)
+			for last := first; resends > 0; resends-- {
+				last.close()
+				w.run(10 * ms)
+				last = w.dial()
+				last.send(pipeline...)
+				if resends == 1 {
+					if w.run(10 * time.Second); !strings.HasPrefix(string(last.replies[0].Text), unknown) {
+						t.Errorf("it got %s", last.replies[0])
+					}
+				}
+			}
+			w.finish()
+		})
+	}
+}

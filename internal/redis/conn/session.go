@@ -32,9 +32,9 @@ type session struct {
 	known               atomic.Bool
 	quitting            bool
 	optedOut, impatient bool // by its name
-	// libraries are those that it may belong to. Worker means that the command in hand does, and wholly that all do.
-	libraries      []library
-	worker, wholly bool
+	// libraries are those that it may belong to. Worker means that the command in hand does, and wholly that all do. Guarded is that library's.
+	libraries               []library
+	worker, wholly, guarded bool
 	// movable means that the client wants to be told of a successor.
 	movable bool
 	tx      transaction
@@ -116,7 +116,7 @@ func (c *session) enqueue(o op, then func()) {
 	c.count()
 	o.came, o.queued, o.patient = c.came, c.began, o.patient && !c.impatient
 	if o.patient && c.persists() {
-		o.persists, o.ordered = true, true
+		o.persists, o.ordered, o.guarded = true, true, c.guarded
 	}
 	o.behindFence = o.fencesOnUndeclared(c.pipe)
 	if lifted := c.pipe.fencesOn(&o); lifted != nil {

@@ -142,7 +142,7 @@ func (p *retrier) wake() time.Duration {
 }
 
 // distrusts reports whether an op must wait for a close that a pause may have hidden.
-func (p *retrier) distrusts(o *op) bool { return o.write && p.pause.hidesClose(p.now) }
+func (p *retrier) distrusts(o *op) bool { return o.write && !o.guarded && p.pause.hidesClose(p.now) }
 
 // detains begins a vigil in place of a try, if the queue's first command is distrusted, or is in doubt and its token may be forgotten. The latter ends as UNKNOWN.
 func (p *retrier) detains(l *lane) bool {

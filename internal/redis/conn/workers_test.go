@@ -410,3 +410,24 @@ func TestABacklogBehindAWorkersWaitingWriteWedgesNothing(t *testing.T) {
 		w.finish()
 	})
 }
+
+// To wait for a lost close would outlast its job's lock.
+func TestBullMQsWorkerGoesOnAtOnceAfterAPauseOfItsGateway(t *testing.T) {
+	for _, read := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			s := w.dialAs("ioredis")
+			s.pauseReader(!read)
+			w.refusals, s.replies = 1, nil
+			s.send("eval return(redis.call('incr',KEYS[1])) 2 {q}:n {q}:stalled")
+			w.run(100 * ms)
+			time.Sleep(11 * time.Second)
+			w.refusals = 0
+			s.pauseReader(false)
+			if w.run(2 * time.Second); fmt.Sprint(s.replies) != "[1]" {
+				t.Errorf("it got %s, and had been read before the pause: %t", s.replies, read)
+			}
+			w.finish()
+		})
+	}
+}

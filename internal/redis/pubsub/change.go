@@ -21,8 +21,8 @@ type Change struct {
 	ready int
 }
 
-// Subscribe begins to add topics. Recall returns a read of the key that keeps a topic's last message, or nil: see recall.go.
-func (s *Subscriber) Subscribe(topics []command.Topic, recall func(command.Topic) []byte) (*Change, error) {
+// Subscribe begins to add topics. Recall returns nil for most: see recall.go.
+func (s *Subscriber) Subscribe(topics []command.Topic, recall func(command.Topic) *Recall) (*Change, error) {
 	h := s.hub
 	h.mu.Lock()
 	defer h.unlock()

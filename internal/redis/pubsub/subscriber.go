@@ -37,6 +37,9 @@ type Subscriber struct {
 	// members counts its own at each feed.
 	members map[*feed]int
 
+	// had are the digests of its latest messages of topics that have a Recall.
+	had []uint64
+
 	mail []Letter
 	// held is the mail that waits for its turn.
 	held map[Letter]bool
@@ -62,8 +65,9 @@ type subscription struct {
 	// refused means that an exchange had no room for it.
 	confirmed, refused bool
 	endedBy            *Change
-	// recall is the read of its topic's last message, until it has had one, or nil.
-	recall []byte
+	// recall may be nil. It is not needed once a message has been posted.
+	recall *Recall
+	posted bool
 }
 
 func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(s.Name)) }
@@ -206,7 +210,7 @@ func (s *Subscriber) post(to *member, m *message) Letter {
 		h.unread += m.bytes()
 	}
 	h.unread, s.backlog = h.unread+letterBytes, s.backlog+m.bytes()
-	to.letters, to.recall = to.letters+1, nil
+	to.letters, to.posted = to.letters+1, true
 	return Letter{&to.Topic, m, to}
 }
 
@@ -275,6 +279,7 @@ func (s *Subscriber) Take(fits func(bytes int) bool) (letters []Letter, more boo
 	}
 	letters = slices.Clone(s.mail[:n])
 	s.release(letters)
+	s.noteHad(letters)
 	s.mail = fifo.Drop(s.mail, n)
 	return letters, len(s.mail) > 0
 }

@@ -61,6 +61,9 @@ type line struct {
 	// things are left of those that the last watch found. Nobody is called for them until the seat that has the turn has left.
 	things int
 	turn   *Seat
+	// proven means that a try has got one of those things. Queued counts the transactions that have then passed the turn on: see Queued.
+	proven bool
+	queued int
 	// promised means that the leader keeps things for it until its next watch.
 	promised bool
 	// emptyAt is when the latest command began that found nothing there.
@@ -72,12 +75,15 @@ type Seat struct {
 	Keys []Key
 	// Takes is that of its command.Block.
 	Takes int
+	// Spans means that its try is a transaction, and PlainFirst that it is not if its first key has called it.
+	Spans, PlainFirst bool
 	// Wake is called, with no lock held, once Called is true.
 	Wake func()
 
 	// ticket is its turn, which it keeps if it sits down again.
 	ticket uint64
 	places []place
+	queued bool
 	caller atomic.Pointer[line]
 }
 
@@ -92,8 +98,12 @@ func (s *Seat) Called() bool { return s.caller.Load() != nil }
 // CalledByFirst reports whether that is for its first key.
 func (s *Seat) CalledByFirst() bool {
 	l := s.caller.Load()
-	return l != nil && bytes.Equal(l.Body, s.Keys[0].Body)
+	return l != nil && s.hasFirst(l)
 }
+
+func (s *Seat) hasFirst(l *line) bool { return bytes.Equal(l.Body, s.Keys[0].Body) }
+
+func (s *Seat) spansFor(l *line) bool { return s.Spans && (!s.PlainFirst || !s.hasFirst(l)) }
 
 // New returns lines in which nobody waits.
 func New(o Options) *Lines { return &Lines{options: o, lines: map[string]*line{}} }
@@ -193,9 +203,33 @@ func (ls *Lines) Leave(s *Seat) { wake(ls.endTurn(s)) }
 func (ls *Lines) Missed(s *Seat) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if l := s.caller.Load(); l != nil && l.turn == s {
+	if l := s.caller.Load(); l != nil && s.Takes > 0 {
 		l.things = 0
 	}
+}
+
+// Found says that a seat has got what it was called for, so those behind it do not come too early.
+func (ls *Lines) Found(s *Seat) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := s.caller.Load(); l != nil {
+		l.proven = true
+	}
+}
+
+// Queued says that a seat's try is a transaction, and has been submitted. A gateway runs those on one key in order,
+// and together if they wait together. So other such seats may be called before it leaves.
+func (ls *Lines) Queued(s *Seat) { wake(ls.passTurn(s)) }
+
+func (ls *Lines) passTurn(s *Seat) (called []*Seat) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l := s.caller.Load()
+	if l == nil || l.turn != s || !l.proven {
+		return nil
+	}
+	l.turn, l.queued, s.queued = nil, l.queued+1, true
+	return ls.callNext(l)
 }
 
 func (ls *Lines) endTurn(s *Seat) (called []*Seat) {
@@ -208,6 +242,8 @@ func (ls *Lines) endTurn(s *Seat) (called []*Seat) {
 	}
 	if l.coming--; l.turn == s {
 		l.turn = nil
+	} else if s.queued {
+		l.queued, s.queued = l.queued-1, false
 	}
 	return ls.callNext(l)
 }
@@ -250,7 +286,7 @@ func (ls *Lines) hear(l *line, r router.Result) {
 func (ls *Lines) call(l *line, things int) []*Seat {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if l.promised, l.things = things > 0, things; things > 0 && l.seats.Len() > 0 {
+	if l.promised, l.things, l.proven = things > 0, things, false; things > 0 && l.seats.Len() > 0 {
 		takes := seatAt(l.seats.Front()).Takes
 		l.promised, l.things = takes > 0, max(things, takes)
 	}
@@ -261,7 +297,7 @@ func (ls *Lines) call(l *line, things int) []*Seat {
 func (ls *Lines) callNext(l *line) (called []*Seat) {
 	for l.turn == nil && l.seats.Len() > 0 {
 		s := seatAt(l.seats.Front())
-		if l.things < max(s.Takes, 1) {
+		if l.things < max(s.Takes, 1) || (l.queued > 0 && !s.spansFor(l)) {
 			break
 		}
 		ls.unseat(s)
