@@ -1,4 +1,4 @@
-# `recover` gave a sound shard two histories (open)
+# `recover` gave a sound shard two histories
 
 **Found by** the simulation: seed 550 at `b9b9e56c`. Six fresh seeds had shown a milder form.
 
@@ -8,10 +8,15 @@
 
 **What failed.** In the milder form the chosen copy had taken part in the election, and refused the order. That was first taken for a harmless race, and the judge was taught to accept it. Seed 550 then chose a copy that had not. The judge's exception is gone again.
 
-**Fix.** A node that is still waiting when it gets the fence goes on waiting, as it already gave up the claim of a graceful stop.
+A first fix had a node go on waiting if it waited at the fence. A model reader found two gaps: a restart forgot that, and a node could begin to wait after the fence. On real processes the first gave the milder form.
 
-**Cost.** Such a shard is always rebuilt, though it might have returned by itself. If the command is interrupted after its fence, it must be run again with `--accept-data-loss`, or the nodes restarted. Its error advises waiting, which no longer helps.
+**Fix.** A node that still waits takes its disk for old, just as if a witness had said so. That is stored, and holds for each replica until a leader admits it. It does so at the fence, and again at the inspection that the rebuilds go by (`Inspect.Binding`),
+which it answers only once that is stored. A node that has just started answers it only after its cell has had its say. The same inspection gives up a claim that began after the fence.
 
-**What is left.** A model reader found two gaps, and neither has been run. A node forgets this at a restart, so voters that restart during the recovery can still elect. And a node may begin to wait only after the fence.
+**What else was weighed.** To rebuild from a voter where logs are equal, whose refusal then shows the election. But a standby's log can be the longest.
 
-**Test.** `TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt`, which failed before. It was not tried on real processes, and has no planted bug.
+**Cost.** Such a shard is always rebuilt, though it might have returned by itself. If the command is interrupted after its fence, it must be run again: its error and the status now say so, and neither advises waiting for fenced machines.
+A node that restarts just before the last inspection holds it up for 1 s, or 10 s if no other cell answers. A node of release 0.8 never waits for other cells, and ignores the new field.
+
+**Test.** `TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt` and the two `TestVotersThat…`, each with a planted bug. `TestOnlyTheInspectionAfterTheFenceBinds` and `TestRecoverDoesNotAdviseWaitingForFencedMachines` cover the command.
+`test/faults/voters_restart_beside_recover.py` failed on `a5f2e37d`, plain and with `interrupted`, and holds now.

@@ -75,6 +75,8 @@ type Inspect struct {
 	All bool `cbor:",omitempty"`
 	// Pending asks for the replicas' open transactions. Releases up to 0.8 tell of none.
 	Pending bool `cbor:",omitempty"`
+	// Binding means that shards will be rebuilt on the answer, so no doubtful replica may later count for more than it says, unless a leader admits it.
+	Binding bool `cbor:",omitempty"`
 }
 
 // Pending sums up the transactions with one home that hold locks in a shard.

@@ -50,7 +50,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)
 		n.roster.Condemn(c.Nodes, true)
-		n.inquiry.abandonClaim()
+		n.inquiry.leaveToRecovery()
 		n.cells.next = 0 // a planner tells the other cells at once
 		n.keeper.save(func() { n.done(from, 0, nil) })
 	case *wire.Inspect:

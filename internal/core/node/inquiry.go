@@ -53,16 +53,14 @@ type inquiry struct {
 	granted, refused []cluster.NodeID
 	// sureGrants counts those of witnesses that cannot be on old disks themselves.
 	sureGrants int
-	// oldDisk means that the disk was found to be old, and some replica has not been admitted since.
-	// FoundOld means that this run found it so.
+	// oldDisk means that the disk was found to be old, or that a recovery took it to be, and some replica has not been admitted since.
+	// FoundOld means that a witness has told this run so.
 	oldDisk, foundOld bool
 	// sinceOld is replica.Inquiry.Since. It is stored ahead of the admissions, since the power may fail just after one.
 	sinceOld []uint32
 	// asking is true until the cell has had its say and every replica is admitted.
 	asking bool
 	heard  hearing
-	// leftToRecovery means that a recovery began before the cluster was heard. Its fence lets the missing cells answer, which must change nothing.
-	leftToRecovery bool
 	// away are the cells that had fallen silent while the node last took part. A start does not miss them.
 	away []cluster.CellID
 	// fromDisk means that the node was in the cluster before this run.
@@ -237,11 +235,18 @@ func (s *inquiry) claimInOwnName() {
 	s.keeper.save(func() { s.nextAsk = s.now.Mono })
 }
 
-// abandonClaim keeps doubtful replicas so until a leader admits them. A recovery is about to
-// rebuild the shards that they cannot bring back, and none of those may then return beside it.
-func (s *inquiry) abandonClaim() {
-	s.stop, s.leftToRecovery = nil, s.host.Inquiry.Unheard
+// leaveToRecovery keeps doubtful replicas as they stand until a leader admits them. A recovery is about to rebuild the shards that they
+// cannot bring back, and none of those may then return beside it, though its fence lets the missing cells answer. The caller saves that.
+func (s *inquiry) leaveToRecovery() {
+	if s.stop = nil; s.host.Inquiry.Unheard && !s.host.Inquiry.Checking {
+		s.countAsOld()
+	}
 	s.updateInquiry()
+}
+
+func (s *inquiry) countAsOld() {
+	s.oldDisk, s.sinceOld, s.stop = true, nil, nil
+	s.noteLineage()
 }
 
 // claimHolds reports whether no other start can have resumed from the stop.
@@ -263,7 +268,7 @@ func (s *inquiry) updateInquiry() {
 	if s.asking {
 		s.meetLaterMachines()
 	}
-	unheard := s.asking && (s.leftToRecovery || !s.clusterHeard())
+	unheard := s.asking && !s.clusterHeard()
 	if s.stop != nil && !checking && s.claimHolds() {
 		s.env.Log.Info("resumed after a graceful stop", "replicas", s.host.Resume(s.stop.Mark))
 		s.stop, s.keeper.stale = nil, true
@@ -286,8 +291,8 @@ func (s *inquiry) onRecollection(from cluster.NodeID, r *wire.Recollection) {
 	}
 	if s.host.Behind(r.Batch) && (!s.foundOld || s.stop != nil) {
 		s.env.Log.Warn("this disk is old: another machine remembers later writes of this node; its replicas will catch up before they count", "witness", from)
-		s.oldDisk, s.foundOld, s.sinceOld, s.stop = true, true, nil, nil
-		s.noteLineage()
+		s.foundOld = true
+		s.countAsOld()
 		s.keeper.save(nil)
 	}
 	s.updateInquiry()

@@ -28,6 +28,12 @@ func (n *Node) notePause(now cluster.Now) {
 
 // inspect answers an Inspect, unless one of the replicas is about to start: the operator asks again, and must not take it for absent.
 func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
+	binds := ask.Binding && n.host.DoubtfulReplicas() != nil
+	if binds && n.host.Inquiry.Checking {
+		return // they have no standing yet
+	} else if binds {
+		n.inquiry.leaveToRecovery()
+	}
 	inspection := &wire.Inspection{Time: n.clock.Date(), Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
 	inspection.Moved, inspection.Boot = n.roster.Moved(), n.Self().Boot
 	if inspection.Verifying = n.mends.verify(ask.Token, ask.Verify); inspection.Verifying && n.Self().Ailing {
@@ -57,5 +63,9 @@ func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 			return
 		}
 	}
-	n.send(operator, inspection)
+	if binds && !n.Self().Ailing {
+		n.keeper.save(func() { n.send(operator, inspection) })
+	} else {
+		n.send(operator, inspection)
+	}
 }

@@ -127,7 +127,8 @@ func (w *world) recoverCells() {
 		}
 		w.verifyCopies(w.planRecovery(cell))
 		var absent []cluster.NodeID
-		for _, repair := range w.planRecovery(cell) {
+		repairs := w.planRecovery(cell)
+		for _, repair := range repairs {
 			absent = append(absent, repair.Absent...)
 		}
 		if len(absent) > 0 {
@@ -135,7 +136,10 @@ func (w *world) recoverCells() {
 				w.order(m, &wire.Fence{Nodes: absent})
 			}
 		}
-		if w.rebuildAll(cell); w.grown() { // that was all of them
+		if len(repairs) > 0 {
+			w.rebuildAll(cell)
+		}
+		if w.grown() { // that was all of them
 			return
 		}
 	}
@@ -143,7 +147,7 @@ func (w *world) recoverCells() {
 
 // rebuildAll plans again for as long as some shard has yet to be split from its parent.
 func (w *world) rebuildAll(cell cluster.CellID) {
-	for repairs, until := w.planRecovery(cell), w.now+healTime; len(repairs) > 0; {
+	for repairs, until := w.inspectAndPlan(cell, true), w.now+healTime; len(repairs) > 0; {
 		unborn := map[cluster.ShardID]bool{}
 		now, later := admin.Scope{Spec: w.spec}.Round(repairs)
 		for _, repair := range now {
@@ -162,7 +166,7 @@ func (w *world) rebuildAll(cell cluster.CellID) {
 			fail("a recovery waits for ever for a split", "%v", unborn)
 		}
 		w.pass(200 * time.Millisecond)
-		repairs = slices.Concat(later, slices.DeleteFunc(w.planRecovery(cell), func(r admin.Repair) bool { return !unborn[r.Shard()] }))
+		repairs = slices.Concat(later, slices.DeleteFunc(w.inspectAndPlan(cell, true), func(r admin.Repair) bool { return !unborn[r.Shard()] }))
 	}
 }
 
@@ -179,14 +183,21 @@ func (w *world) verifyCopies(repairs []admin.Repair) {
 	}
 }
 
-// planRecovery inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
+// planRecovery changes nothing on the nodes.
 func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
+	return w.inspectAndPlan(cell, false)
+}
+
+// inspectAndPlan inspects a cell. If the command would refuse because of twins, the operator does as it says and tries again.
+func (w *world) inspectAndPlan(cell cluster.CellID, binding bool) []admin.Repair {
 	shards := admin.Scope{Spec: w.spec, Roots: w.spec.FoundingMap().ShardsIn(cell)}
 	if w.grown() {
 		shards.Roots = w.shards()[:w.spec.Shards]
 	}
+	question := shards.Question()
+	question.Binding = binding
 	inspect := func(m *machine) admin.Survivor {
-		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, shards.Question())}
+		return admin.Survivor{Node: m.id, Addr: m.facts.Addr, Inspection: *insist[*wire.Inspection](w, m, question)}
 	}
 	var survivors, twins []admin.Survivor
 	for _, m := range w.around(cell) {
@@ -209,7 +220,7 @@ func (w *world) planRecovery(cell cluster.CellID) []admin.Repair {
 		}
 		w.stopFaults()
 		w.pass(operatorDelay)
-		return w.planRecovery(cell)
+		return w.inspectAndPlan(cell, binding)
 	}
 	return admin.Plan(shards, survivors)
 }

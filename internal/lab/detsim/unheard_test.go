@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 // The added cell dies during its first handover, and is not replaced until the other has lost power.
@@ -38,8 +39,8 @@ func TestOpenBugShardsWaitForALostCellAfterAPowerLoss(t *testing.T) {
 	}
 }
 
-// The fence takes the lost machines out of their cell's count, so that cell can answer again.
-func TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt(t *testing.T) {
+// besideARecovery loses half of an added cell, and has a story fence those machines and plan. No shard may then elect by itself.
+func besideARecovery(t *testing.T, story func(s *stage, fence func()) []admin.Repair) {
 	inGrowingFleet(t, 0, scripted, func(s *stage) {
 		s.addCell(0)
 		s.await(time.Minute, s.straddling)
@@ -50,16 +51,13 @@ func TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt(t *testing.T) {
 			fence.Nodes = append(fence.Nodes, m.id)
 			s.destroy(m)
 		}
-		for _, m := range s.running() {
-			s.restartNow(m)
-		}
-		s.pass(20 * time.Second)
-		for _, m := range s.running() {
-			s.order(m, fence)
-		}
-		repairs := s.planRecovery(0)
+		repairs := story(s, func() {
+			for _, m := range s.running() {
+				s.order(m, fence)
+			}
+		})
 		if len(repairs) != len(s.shards()) {
-			t.Fatalf("only %d shards wait", len(repairs))
+			fail("a shard returns beside its recovery", "only %d wait", len(repairs))
 		}
 		s.pass(30 * time.Second)
 		for _, repair := range repairs {
@@ -68,5 +66,48 @@ func TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt(t *testing.T) {
 			}
 		}
 		s.recoverCells()
+	})
+}
+
+func (s *stage) restartAllAndWait() {
+	for _, m := range s.running() {
+		s.restartNow(m)
+	}
+	s.pass(20 * time.Second)
+}
+
+// The fence takes the lost machines out of their cell's count, so that cell can answer again.
+func TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt(t *testing.T) {
+	besideARecovery(t, func(s *stage, fence func()) []admin.Repair {
+		s.restartAllAndWait()
+		fence()
+		return s.planRecovery(0)
+	})
+}
+
+func TestVotersThatRestartDuringARecoveryStillLeaveTheirShardToIt(t *testing.T) {
+	besideARecovery(t, func(s *stage, fence func()) []admin.Repair {
+		s.restartAllAndWait()
+		fence()
+		repairs := s.planRecovery(0)
+		s.restartAllAndWait()
+		return repairs
+	})
+}
+
+// The cells are apart when the first loses power, and it does so again just after it has answered.
+func TestVotersThatBeginToWaitAfterTheFenceLeaveTheirShardToTheRecovery(t *testing.T) {
+	besideARecovery(t, func(s *stage, fence func()) []admin.Repair {
+		s.cutPowerOf(s.inCell(1))
+		fence()
+		mend := s.sever(hostsOf(s.inCell(1))...)
+		s.restartAllAndWait()
+		for _, m := range s.inCell(0) {
+			insist[*wire.Inspection](s.world, m, &wire.Inspect{All: true, Binding: true})
+			s.restartNow(m)
+		}
+		mend()
+		s.pass(5 * time.Second)
+		return s.planRecovery(0)
 	})
 }

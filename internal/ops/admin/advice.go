@@ -27,6 +27,9 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 			slices.ContainsFunc(s.Cells, func(c CellStatus) bool { return c.Silent() }) {
 			remedy = "Bring back the silent machines"
 		}
+		if slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return m.Fenced }) {
+			remedy = "If a `recover` was cut short, they wait until it is run again. " + remedy
+		}
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. %s. If that cannot be done, or does not help, "+
 			"run `%s`, first with --dry-run.", s.Stuck, s.Shards.Total, remedy, wire.RecoverCommand))
 	}

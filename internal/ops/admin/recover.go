@@ -12,7 +12,13 @@ import (
 )
 
 // ErrDataLoss stops a recovery that could lose a saved write without leave to.
-var ErrDataLoss = errors.New("a saved write could be missing: wait for the machines to return, or pass --accept-data-loss")
+var ErrDataLoss = errors.New("a saved write could be missing")
+
+var (
+	errLossUnlessBack = fmt.Errorf("%w: wait for the machines to return, or pass --accept-data-loss", ErrDataLoss)
+	errLossOnceFenced = fmt.Errorf("%w, and every lost machine is fenced, so waiting will not help: pass --accept-data-loss", ErrDataLoss)
+	errOnlyFenced     = errors.New("the lost machines may be fenced already, and then the plan's shards stay down until this is run again")
+)
 
 // ErrDamagedCopies ends a recovery that has spared the damaged copies of some shard.
 var ErrDamagedCopies = errors.New("some shards stay down, since their latest copies have bad blocks and rebuilding them would delete those. " +
@@ -128,6 +134,8 @@ type cellRecovery struct {
 	unseen []cluster.CellID
 	// endsUpgrade means that a named machine holds up an upgrade until it is fenced.
 	endsUpgrade bool
+	// fenced means that this run has sent the fence, so that the next plan is carried out.
+	fenced bool
 }
 
 // Recover rebuilds the shards that cannot elect a leader without the lost
@@ -177,7 +185,10 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		return plan, errors.Join(unfinished, plan.outcome())
 	}
 	if plan.Risky() && !options.AcceptDataLoss {
-		return plan, ErrDataLoss
+		if slices.ContainsFunc(cells, (*cellRecovery).mayRegainMachines) {
+			return plan, errLossUnlessBack
+		}
+		return plan, errLossOnceFenced
 	}
 	if len(plan.TakenForOff) > 0 && !options.AreOff {
 		return plan, ErrMayBeOn
@@ -195,7 +206,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			continue
 		}
 		if err := c.fence(ctx, cell); err != nil {
-			return plan, err
+			return plan, errors.Join(err, errOnlyFenced)
 		}
 	}
 	// Only now can the lost machines no longer add to a survivor's log.
@@ -204,10 +215,9 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			continue
 		}
 		fenced := len(cell.lost)
-		cell.mayBarCopies = true // it is done
-		cell.settings = settings
+		cell.fenced, cell.settings = true, settings
 		if err := c.inspect(ctx, cell); err != nil {
-			return plan, err
+			return plan, errors.Join(err, errOnlyFenced)
 		}
 		if len(cell.lost) > fenced {
 			return plan, fmt.Errorf("the membership in cell %d changed meanwhile: run this again", cell.cell)
@@ -216,7 +226,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	shown := plan
 	plan = summarize(cells)
 	if plan.SwitchOff, plan.TakenForOff, plan.Stranded = shown.SwitchOff, shown.TakenForOff, shown.Stranded; plan.Risky() && !options.AcceptDataLoss {
-		return plan, ErrDataLoss
+		return plan, errLossOnceFenced
 	}
 	if plan.worseThan(shown) {
 		return plan, ErrPlanWorsened
@@ -225,6 +235,13 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		unfinished = errors.Join(unfinished, c.rebuildAll(ctx, cell))
 	}
 	return plan, errors.Join(unfinished, plan.outcome())
+}
+
+// mayRegainMachines reports whether some lost machine has yet to be fenced.
+func (cell *cellRecovery) mayRegainMachines() bool {
+	return slices.ContainsFunc(cell.lost, func(id cluster.NodeID) bool {
+		return !slices.ContainsFunc(cell.quiet, func(m cluster.Machine) bool { return m.ID == id && m.Fenced })
+	})
 }
 
 // onlySpares reports whether the cell has spared shards, and no reason to fence.
@@ -314,8 +331,9 @@ func (c *Client) inspect(ctx context.Context, cell *cellRecovery) error {
 
 // gather asks the survivors what they hold.
 func (c *Client) gather(ctx context.Context, cell *cellRecovery) error {
-	shards := cell.shards
-	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, shards.Question())
+	shards, question := cell.shards, cell.shards.Question()
+	question.Binding = cell.fenced
+	answers, err := askAll[wire.Inspection](ctx, c, cell.spec.ID, cell.contacts(), commandTimeouts*c.timeout, question)
 	if err != nil {
 		return fmt.Errorf("inspect cell %d: %w", cell.cell, err)
 	}
@@ -350,7 +368,7 @@ func (cell *cellRecovery) adopt(repairs []Repair) {
 	}
 	slices.Sort(cell.lost)
 	cell.lost = slices.Compact(cell.lost)
-	if cell.mayBarCopies || cell.onlySpares() {
+	if cell.mayBarCopies || cell.fenced || cell.onlySpares() {
 		return
 	}
 	for _, m := range cell.quiet {
