@@ -209,7 +209,8 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	if x.Lane < eval.Large && sizeOf(commands) > lightBytes { // with the sources that they repeat
 		return x.needs(eval.Large)
 	}
-	expiry, _ := x.expiryOf(o.life, o.unit) // by the time of the record's shard
+	x.enter(h.hash) // the record lasts by the time of its own shard
+	expiry, _ := x.expiryOf(o.life, o.unit)
 	digest, start := digestOf(x.db, transaction, commands), len(x.out)
 	if h.exists() {
 		if err := replay(x, shownPayload(&h), digest); err != nil || !transaction {

@@ -124,3 +124,20 @@ func TestTheRepeatOfALargeOrderGetsItsFirstReply(t *testing.T) {
 		w.settled()
 	})
 }
+
+func TestATokenAcrossCellsLastsByItsOwnShardsTime(t *testing.T) {
+	for ahead := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 2)
+			k := w.keysApart(2)
+			w.cluster.Shard(w.shardOf(k[ahead])).Skew = time.Hour
+			order := one("once", "order", "ex", "60", "eval", "redis.call('incr', KEYS[1]) return redis.call('incr', KEYS[2])", "2", k[0], k[1])
+			w.want(order, "1")
+			time.Sleep(50 * time.Second)
+			w.want(order, "1")
+			time.Sleep(20 * time.Second)
+			w.want(order, "2")
+			w.settled()
+		})
+	}
+}
