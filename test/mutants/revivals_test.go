@@ -44,6 +44,8 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/node/identity.go", "OldDisk: n.inquiry.oldDisk,", "OldDisk: n.inquiry.foundOld,"}},
 		"an answer to a recovery binds nobody": {simulated("TestVotersThatBeginToWaitAfterTheFenceLeaveTheirShardToTheRecovery", "returns beside its recovery"),
 			edit{"core/node/inspect.go", "binds := ask.Binding &&", "binds := false &&"}},
+		"later machines that never answer are not missed": {catcher{"core/node", "^TestAStartMissesLaterMachinesOnlyInThreePools$", "the pools xyz"},
+			edit{"core/node/hearing.go", "strangers+len(pools) < cluster.SavePools", "strangers < cluster.SavePools"}},
 		"a replica acts on any history's messages": {simulated("TestACopyOfAWholeCellGivesWayOnContact", "a former self lives on"),
 			edit{"core/replica/kinship.go", "case m.Era == k.era:", "case true:"}},
 		"the higher version of two that serve wins": {planned("TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged", "goes by version 30"),

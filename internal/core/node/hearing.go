@@ -94,17 +94,19 @@ func (s *inquiry) meetLaterMachines() {
 	}
 }
 
-// laterHeard reports whether most of the later machines have answered, or all but too few to have saved a write by themselves.
+// laterHeard reports whether most of the later machines have answered, or the rest are in too few pools to have saved a write by themselves.
 func (s *inquiry) laterHeard() bool {
-	heard, missing := 0, 0
+	heard, missing, strangers, pools := 0, 0, 0, map[cluster.PoolID]bool{}
 	for _, m := range s.heard.later {
 		if p := s.roster.Get(m.ID); s.heard.machines[m.ID] {
 			heard++
-		} else if p == nil || !p.Departing() {
-			missing++
+		} else if p == nil {
+			missing, strangers = missing+1, strangers+1
+		} else if !p.Departing() {
+			missing, pools[p.Pool] = missing+1, true
 		}
 	}
-	return missing < max(heard, cluster.SavePools)
+	return missing < heard || strangers+len(pools) < cluster.SavePools
 }
 
 // askCell asks those of its machines that have not answered, and the seeds, which may be the only way to the later ones.

@@ -29,3 +29,22 @@ func TestOnlyAPlannerThatHearsMostOfItsCellSpeaksForIt(t *testing.T) {
 		}
 	}
 }
+
+// A machine that is wiped joins again under a new id. Its former nodes never answer, and could not have saved a write by themselves.
+func TestAStartMissesLaterMachinesOnlyInThreePools(t *testing.T) {
+	for pools, want := range map[string]bool{"xxxx": true, "xxyy": true, "xyz": false} {
+		w, cell := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
+		for _, m := range cell {
+			w.start(m, cell, atlasOf(cluster.Format7, cell))
+		}
+		n := w.nodes[0]
+		for i, pool := range pools {
+			m := citizen(cluster.NodeID(10+i), 0)
+			m.Pool = cluster.PoolID(pool)
+			n.roster.Merge([]cluster.Machine{m})
+		}
+		if n.inquiry.meetLaterMachines(); n.inquiry.laterHeard() != want {
+			t.Errorf("with silent machines in the pools %s the start goes on: %t", pools, !want)
+		}
+	}
+}
