@@ -36,7 +36,12 @@ Its witnesses include the machines that have stopped since its own signal, so a 
 | Keep both, and have a start on the mark tell a few witnesses, and one without it ask nearly all | It also drops the premise, though it would outlast a zone in a cell of six to eight. In one of five the two sets cannot share two witnesses |
 | A farewell, so that A and B know that E cannot count without them | The only one that costs no other run, and it mends only the fourth row. It is a new case in which two doubtful voters count, on the word of others, and was judged too great a risk to writes for that |
 
-**Cost.** In a cell of five, a stop by `SIGTERM` without a reboot now needs four machines back, where three did. That is worse than a crash, and than release 0.8. A cell of three needs all. Six still do without a zone.
+**Undone for five.** That made a cell of five worse than after a crash, and than release 0.8: without a reboot it needed four machines back, where three had done (`five_stop_then_zone.py`).
+By the argument above only one of the two can hold, even if only whole zones may stay away: the two sets of three that a zone leaves cover all five machines, and each such set rules out the loss of any of its members after a reboot.
+The rule is that an orderly stop is never worse than a crash, so a node with just four witnesses keeps its mark again. It does so only while all its shards have five voters, since fewer could not elect at all after a reboot.
+An operator who means to reboot has `SIGUSR1`. Reading from the init system whether the machine is going down would serve both cases, and was not built.
 
-**Test.** `TestACellReturnsFromAShutdownAndAReboot` and `test/faults/clean_stop_then_loss.py`. A first form of that test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
-`stops_in_turn_then_loss.py` and `five_stop_then_zone.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".
+**Cost.** After `SIGTERM` and a reboot, a cell of five needs all five back, as after a power loss. That is probably the likelier of the two cases. A cell that is down to three needs all, with or without a reboot, and so is still worse than after a crash: without records it would never elect after a reboot.
+
+**Test.** `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/six_stop_then_loss.py` and `five_stop_then_zone.py`. `TestAShutdownOfFiveIsNoWorseThanACrash` failed before the undoing, and has a planted bug. A first form of the first test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
+`TestOpenBugFourOfFiveWaitAfterAShutdownAndAReboot`, `clean_stop_then_loss.py` and `stops_in_turn_then_loss.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".

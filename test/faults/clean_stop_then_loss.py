@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Five nodes get SIGTERM at once. Their machines reboot, and the last is lost.
+"""NODES (5) nodes get SIGTERM at once. Their machines reboot, and the last is lost.
 With ORDER=int they get SIGINT at once, and with ORDER=turn SIGUSR1 one after another.
 
 Right: within 70 s every saved key can be read, with nothing from the operator.
@@ -11,7 +11,7 @@ from lib import *
 
 
 def stop_with(which, gap):
-    fleet, client = small_cluster(2, nodes=5, memory_mb=128)
+    fleet, client = small_cluster(2, nodes=int(os.environ.get("NODES", 5)), memory_mb=128)
     with fleet:
         names, saved = fleet.awake(), save(client, {f"k{i}": b"%d" % i for i in range(8)})
         for name in names:
@@ -25,7 +25,7 @@ def stop_with(which, gap):
             fleet.restart(name)
         within(70, lambda: not unread(client, saved), pause=1)
         trouble = unread(client, saved)
-        expect(not trouble, f"70 s after four of five came back, {trouble}")
+        expect(not trouble, f"70 s after all but one came back, {trouble}")
         return "every key was read"
 
 

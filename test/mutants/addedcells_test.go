@@ -76,6 +76,8 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/node/node.go", "n.guests.ask(h.From, c.Sources...)", "if n.cells.grown() {\nn.guests.ask(h.From, c.Sources...)\n}"}},
 		"a shutdown leaves no stop record in a small cell": {simulated("TestACellReturnsFromAShutdownAndAReboot", "stays down"),
 			edit{"core/node/stopwitnesses.go", "return s.shutdownWitnesses()", "return s.fellowWitnesses()"}},
+		"a shutdown of five gives up the marks": {simulated("TestAShutdownOfFiveIsNoWorseThanACrash", "stays down"),
+			edit{"core/node/stopwitnesses.go", "&& s.shardsAreWhole():", "&& false:"}},
 		"no clocks are tied": {simulated("TestCellsWithDifferentTimesKeepEachOthersShardsInService", "was lost"),
 			edit{"core/node/atlas.go", "\t\tc.seekTies()\n", ""}},
 		"no spare copy gives way to another cell's salvage": {simulated("TestSpareCopiesGiveWayToAnotherCellsSalvage", "was lost"),

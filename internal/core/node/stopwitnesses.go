@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -104,11 +105,22 @@ func (s *inquiry) shutdownWitnesses() []cluster.NodeID {
 			}
 			return p == self || (p.Leaving() && !mayReturn) || !p.AnsweredSince(0)
 		}))
-		if len(ids) >= cluster.ReplicationFactor-1 || (since == 0 && grantsNeeded(len(ids)) <= len(ids)) {
+		switch {
+		case since == s.hinted && len(ids) == cluster.ReplicationFactor-1 && s.shardsAreWhole():
+			return nil // with their marks three of five can serve, and a claim takes four
+		case len(ids) >= cluster.ReplicationFactor-1, since == 0 && grantsNeeded(len(ids)) <= len(ids):
 			return ids
 		}
 	}
 	return nil
+}
+
+// shardsAreWhole reports whether each of the node's has all its voters, which can elect without any proof once all are back.
+func (s *inquiry) shardsAreWhole() bool {
+	return !slices.ContainsFunc(s.host.Replicas(), func(r *replica.Replica) bool {
+		c := r.Config()
+		return c.Joint() || c.Voters(cluster.Incoming) < cluster.ReplicationFactor
+	})
 }
 
 // fellowWitnesses are for a cell that the cloud stops, whose machines may return together, and without their memory.
