@@ -123,10 +123,8 @@ func copyKey(x *request, args Args) (err error) {
 
 // copyValue gives one head a copy of another's value and rows.
 func (x *request) copyValue(from, to *head) error {
-	x.enter(to.hash)
-	by := x.Now
 	x.enter(from.hash)
-	by -= x.Now
+	by := timeAt(x, to.hash) - x.Now
 	to.record = from.record
 	to.expiry = shifted(from.expiry, by)
 	if to.kind == stringKind {

@@ -113,6 +113,14 @@ func (x *request) enter(hash uint64) {
 	}
 }
 
+// timeAt returns the time of the shard with some hash, whichever the commands have come to last.
+func timeAt(x *request, hash uint64) cluster.Millis {
+	if m := x.image(); m != nil && len(m.shifts) > 0 {
+		return m.now + m.shifts[m.shardOf(hash).first]
+	}
+	return x.Now
+}
+
 // copyAcross copies a stream, or a hash with expiring fields, to a shard whose time is so far ahead.
 func (c *collection) copyAcross(to *head, by cluster.Millis) error {
 	var whole Entry

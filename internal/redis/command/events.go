@@ -34,18 +34,18 @@ type events struct{ x *request }
 
 // note takes in a key that has been written, and whose stored record is still the old one.
 func (e events) note(h *head) {
-	x, old := e.x, &h.stored
+	x, old, now := e.x, &h.stored, timeAt(e.x, h.hash)
 	c := keyChange{key: *h, was: old.kind, wasExpiry: old.expiry}
-	if end := cluster.Earliest(old.expiry, h.fieldsEnd(old)); old.kind != absent && end != 0 && end <= x.Now {
+	if end := cluster.Earliest(old.expiry, h.fieldsEnd(old)); old.kind != absent && end != 0 && end <= now {
 		c.was, c.lapsed, c.wasExpiry = absent, true, 0
 	}
 	if c.fewer = !h.exists(); c.was.family() == hashKind && h.kind.family() == hashKind {
 		c.fewer = storedFields(&h.record) < storedFields(old)
 	}
 	due, wasDue := h.alarmDue(), old.alarmDue()
-	c.lostLapsed = c.was == timedHash && wasDue != 0 && wasDue <= x.Now && (h.lostLapsed || due == 0 || due > x.Now)
+	c.lostLapsed = c.was == timedHash && wasDue != 0 && wasDue <= now && (h.lostLapsed || due == 0 || due > now)
 	x.keyChanges = append(x.keyChanges, c)
-	if due == 0 || (wasDue > x.Now && wasDue <= due) || EventKinds(x.Notify)&expiredEvents == 0 {
+	if due == 0 || (wasDue > now && wasDue <= due) || EventKinds(x.Notify)&expiredEvents == 0 {
 		return
 	}
 	if x.sharing == nil {
@@ -159,7 +159,7 @@ func (e events) swept() {
 }
 
 func (e events) tellLapse(c *keyChange) {
-	if expiry := c.key.stored.expiry; expiry != 0 && expiry <= e.x.Now {
+	if expiry := c.key.stored.expiry; expiry != 0 && expiry <= timeAt(e.x, c.key.hash) {
 		e.emit(c, expiredEvents, "expired")
 	} else {
 		e.emit(c, expiredEvents, "hexpired")

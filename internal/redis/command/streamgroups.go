@@ -147,14 +147,24 @@ func (g *streamGroup) consumer(name []byte) *consumer {
 	return nil
 }
 
-// as has a consumer be seen, whether or not it is new, and stores it after use.
+// as is withConsumer for a client's command, which has an event if the consumer is new.
 func (g *streamGroup) as(name []byte, use func(*consumer) error) error {
+	known := g.s.numbered
+	return g.withConsumer(name, func(c *consumer) error {
+		if g.s.numbered != known {
+			events{g.s.x}.noteAside(&g.s.head, "xgroup-createconsumer")
+		}
+		return use(c)
+	})
+}
+
+// withConsumer has one be seen, whether or not it is new, and stores it after use.
+func (g *streamGroup) withConsumer(name []byte, use func(*consumer) error) error {
 	if len(name) > MaxKeyBytes {
 		return errKeySize
 	}
 	c := g.consumer(name)
 	if c == nil {
-		events{g.s.x}.noteAside(&g.s.head, "xgroup-createconsumer")
 		g.s.numbered++
 		c = &consumer{g: g, name: name, number: g.s.numbered}
 	}

@@ -116,7 +116,7 @@ func (s *stream) addItem(it *rdb.StreamItem) bool {
 		return g.pending().put(id.name(), d.value())
 	case it.Kind == rdb.StreamConsumer:
 		b.consumer = it.Text
-		return g.as(it.Text, func(c *consumer) error {
+		return g.withConsumer(it.Text, func(c *consumer) error {
 			c.seen, c.active = cluster.Millis(it.Time), cluster.Millis(it.Active)
 			return nil
 		}) == nil
