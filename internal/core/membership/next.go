@@ -103,8 +103,6 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 		switch {
 		case its.Leaving && !outlasts && (samePool || c.Savers(cluster.Incoming) >= cluster.SavePools):
 			continue
-		case samePool && c.Members[out].Role == cluster.Incoming:
-			continue
 		case samePool:
 		case c.Voters(cluster.Incoming) < cluster.ReplicationFactor:
 			out = -1
@@ -112,7 +110,8 @@ func promote(c *cluster.Config, conditions []Condition) (surplus cluster.MemberS
 			surplus = surplus.With(i)
 			continue
 		}
-		if out >= 0 && crowdsZone(c, conditions, i, out) && mayLinger(c, conditions, out) {
+		// One that this very step promotes can be replaced only in the next.
+		if out >= 0 && (c.Members[out].Role == cluster.Incoming || (crowdsZone(c, conditions, i, out) && mayLinger(c, conditions, out))) {
 			continue
 		}
 		if swap(c, i, out); out >= 0 && conditions[out].Awaited {
