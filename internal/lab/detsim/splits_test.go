@@ -536,3 +536,22 @@ func TestALockEndsThoughARecoveryHasUndoneItsHome(t *testing.T) {
 		c.expect("a transaction commits without its home", parent, "INCR "+c.keyIn(parent, 0), ":1")
 	})
 }
+
+// The split has copied a deleted set's place in the queue to the first hash of a child that is never born.
+func TestASplitThatIsGivenUpLeavesNoRows(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		defer c.silencePlanner()(false)
+		key := c.keyIn(child, 0)
+		c.pass(20 * time.Second)
+		_, _ = c.awaitWrite(parent, 0, numbered("SADD "+key, 20*manyMembers, "#"))
+		c.lastStepTime = time.Second
+		c.do(parent, "DEL "+key)
+		c.orderSplit(parent)
+		if c.pass(time.Minute); c.reached[slowLastStep] == 0 || len(c.splits.children) > 0 {
+			t.Fatal("no split was given up")
+		}
+		if stored := c.storedBytes(c.lead, parent); stored > 0 {
+			fail(neverFreed, "%d bytes", stored)
+		}
+	})
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // A split needs the totals of the upper half, and that half's own rows at its first hash. Alarms and the queue of deleted
-// collections may be many, so they are copied there beforehand. If the split is given up, the copies are ordinary garbage.
+// collections may be many, so they are copied there beforehand. If the split is given up, the copies are garbage that only a pass over the keys finds, so they call for one.
 // If it is not, the sweep drops the originals, since they name rows that their shard no longer has.
 
 // dividedBytes is about what one step looks at. A row counts as dividedRowBytes more, and a copy as copiedRowBytes.
@@ -36,7 +36,9 @@ func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionSte
 		h := parseHead(row.Key)
 		if h.hash = rowHash(d.Middle); v.x.read(&h) == nil && h.size == 0 {
 			h.record, _ = decodeRecord(row.Value)
-			v.x.putHead(&h)
+			if v.x.putHead(&h); h.expiry == 0 {
+				v.x.NextExpiry = cluster.Earliest(v.x.NextExpiry, v.x.Now)
+			}
 		}
 	}
 	if step.Last {
