@@ -16,6 +16,8 @@ const (
 	// cell's largest shard is counted in, so no voter ever lacks room for their sake.
 	routineFill = 0.85
 	crampedFill = 0.92
+	// A machine with under fewReplicas takes a voter from another cell whatever the mean, which says little in a cell of few shards.
+	fewReplicas = 2 * guestsPerMachine
 	// reliefUrgency, for a move off a full machine, is that of a shard which is one copy short.
 	reliefUrgency = cluster.ReplicationFactor - 1
 )
@@ -32,11 +34,13 @@ type opening struct {
 	anchor bool
 	// abroad says that a berth in another cell will do, if it is better than any machine here.
 	abroad bool
+	// homing says that it is a guest's place as a voter.
+	homing bool
 }
 
 func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
 	fill := [...]float64{3: crampedFill, crampedFill, routineFill}[safe]
-	return opening{s.company(vacated, standby), vacated, safe, fill, false, false}
+	return opening{s.company(vacated, standby), vacated, safe, fill, false, false, false}
 }
 
 func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
@@ -147,7 +151,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 		return false
 	case o.anchor && !p.fleet.takesAnchor(m, s):
 		return false
-	case o.routine() && !o.anchor && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight:
+	case o.routine() && !o.anchor && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight && (!o.homing || m.replicas >= fewReplicas):
 		return false // past that, the fleet does not allow a better spread
 	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.fleet.newcomer(m))):
 		return false

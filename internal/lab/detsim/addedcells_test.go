@@ -245,3 +245,26 @@ func TestAMemberThatNobodyWatchesIsFoundDead(t *testing.T) {
 		}
 	})
 }
+
+// Each shard needs all five pools, and the one machine of the first has twice the mean as soon as it has a replica.
+func TestFewShardsReachAHomeWhosePoolsAreUneven(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 1, 6, 1, 8, func(w *world) {
+		w.setup.profile, w.setup.pools, w.setup.onDemand, w.setup.copyTime = scripted, 5, 0, time.Second
+		w.foundAndSettle()
+		w.order(w.plannerOf(0), &wire.SetGrowth{Growth: cluster.Growth{CellMachines: fullCell}})
+		w.pass(7 * time.Second)
+		w.addThrough(w.machines[1], 20, func(i int) cluster.Machine { return spotMachine(1 + i%4) })
+		w.pass(30 * time.Second)
+		w.addThrough(w.machines[1], 1, spotMachine)
+		w.pass(2 * time.Minute)
+		for _, shard := range w.shards() {
+			if guests := w.guestsOf(shard, w.cellOf(shard)); len(guests) > 0 {
+				t.Errorf("shard %d keeps %v in another cell", shard, guests)
+			}
+		}
+		if len(w.inCell(1)) <= 5*cluster.SpreadCeiling || w.cellOf(7) != 1 {
+			t.Errorf("the added cell has %v, and the last shard is in cell %d", w.inCell(1), w.cellOf(7))
+		}
+	})
+}
