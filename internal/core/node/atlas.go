@@ -92,6 +92,7 @@ func (c *cells) exchange(p *planner.Planner, plannerID cluster.NodeID) {
 		c.links, c.next = make([]link, len(c.atlas)), c.now.Mono+atlasInterval
 	default:
 		c.meetStrangers()
+		c.seekLoneTwin()
 		c.writeRow(p.Summary())
 		c.askCells()
 		c.seekTies()

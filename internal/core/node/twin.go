@@ -117,7 +117,31 @@ func (r *rivalry) receiveFromTwin(f *wire.Frame) {
 			}
 		case *wire.Pong:
 			r.notePong(f.From, c)
+		case *wire.Machines:
+			r.meetLoneTwin(c.List)
 		}
+	}
+}
+
+// alone reports whether the node is the first of a new cell. No other machine can then show it a twin's record.
+func (s *site) alone() bool { return len(s.roster.Peers()) == 1 && s.host.Empty() }
+
+// seekLoneTwin has such a node look at the address that its disk was written at.
+func (s *site) seekLoneTwin() {
+	if !s.alone() {
+		return
+	}
+	for _, contact := range s.roster.Moved() {
+		if contact.Addr != s.Self().Addr {
+			s.out.Control(cluster.Contact{Addr: contact.Addr}, &wire.Machines{List: []cluster.Machine{s.Self()}})
+		}
+	}
+}
+
+// meetLoneTwin takes the record that it shows. The one that is there then knows its address, and shows its own in turn.
+func (r *rivalry) meetLoneTwin(list []cluster.Machine) {
+	if r.alone() && len(list) == 1 && list[0].ID == r.Self().ID {
+		r.roster.Merge(list)
 	}
 }
 

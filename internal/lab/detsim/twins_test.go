@@ -178,3 +178,16 @@ func TestAVoterGivesWayOnlyToOthersThatCanVote(t *testing.T) {
 		})
 	}
 }
+
+func TestTwinsMeetThoughTheirCellHasNoOtherMachine(t *testing.T) {
+	inGrowingFleet(t, 0, scripted, func(s *stage) {
+		s.order(s.plannerOf(0), &wire.SetGrowth{Growth: cluster.Growth{CellMachines: fullCell}})
+		s.addThrough(s.machines[1], 1, anySpot)
+		s.pass(5 * time.Second)
+		m := s.inCell(1)[0]
+		s.addTwin(m, m.image)
+		if !s.await(20*time.Second, func() bool { return !m.twinned() }) {
+			fail("two machines run as one node", "%s", m.name)
+		}
+	})
+}
