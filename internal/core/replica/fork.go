@@ -27,7 +27,9 @@ func (r *Replica) outlives(id cluster.ReplicaID) bool {
 		p := r.host.Roster.Get(node)
 		return !p.Silent() && !p.Fenced && !slices.Contains(r.rebuiltOn, node)
 	}
-	return latelyLed(r) && c.Quorum(c.Select(func(m *cluster.Member) bool { return stays(m.Node) }))
+	// A leader that has long committed nothing may never, since the recovery has taken one of its voters.
+	stuck := r.leader != nil && !r.leader.ready() && r.now()-r.election.since >= ledWithin
+	return latelyLed(r) && !stuck && c.Quorum(c.Select(func(m *cluster.Member) bool { return stays(m.Node) }))
 }
 
 // defies reports whether to ignore a removal by the replica with an id on a node.
