@@ -31,6 +31,14 @@ func partingOf(r *Replica) *parting {
 	return cmp.Or(r.parting, &parting{doubt: r.voice.doubt | r.state.Life&blankBit})
 }
 
+// forgetUndoneSplits is for a replica that is about to be deleted on the word of a shard with some depth, which has given some id.
+// A recovery may have known of fewer splits than the replica has been told of. Those children have ceased to be.
+func forgetUndoneSplits(r *Replica, depth cluster.Depth, id cluster.ReplicaID) {
+	if r.parting != nil && r.state.Config.PredatesReplica(id) {
+		r.parting.depth = min(r.parting.depth, depth)
+	}
+}
+
 // leaveHollows is for a replica that the host has just removed, or replaced by one of some depth and state.
 // It reports whether that has missed any children. If so it has had the disk make the whole change.
 func leaveHollows(old *Replica, depth cluster.Depth, state []byte, staged disk.Staged) bool {

@@ -50,6 +50,8 @@ func (r *Replica) onRemoved(notice *wire.ShardMessage) {
 	}
 	if r.parting = partingOf(r); !r.state.Config.PredatesReplica(cluster.ReplicaID(notice.Hint)) {
 		r.parting.depth = max(r.parting.depth, cluster.Depth(notice.Commit))
+	} else if !notice.Reject {
+		forgetUndoneSplits(r, cluster.Depth(notice.Commit), cluster.ReplicaID(notice.Hint))
 	}
 	if !notice.Reject && !awaitsRoomForRelics(r, r.parting.depth) {
 		r.phase = removed
