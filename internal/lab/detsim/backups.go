@@ -33,7 +33,7 @@ const (
 func (s *stage) backUpAmidTransfers() {
 	s.rest()
 	// A handover replaces every replica that has kept a copy, and the story does not begin again as a backup would.
-	if s.reached[fleetGrows] > 0 && s.await(meetTime, s.grown) {
+	if s.grown() || (s.reached[fleetGrows] > 0 && s.await(meetTime, s.grown)) {
 		s.awaitHomes()
 	}
 	var accounts []string
