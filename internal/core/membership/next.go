@@ -196,7 +196,7 @@ func demote(c *cluster.Config, conditions []Condition) {
 // voters: those that will remain become the only ones, and so keep a majority.
 // Two would each be needed, so a doomed voter breaks their tie for as long as it answers.
 func park(c *cluster.Config, conditions []Condition) {
-	remaining, staying, threatened, tieBreaker := 0, 0, false, -1
+	remaining, staying, threatened, tieBreaker, lagging := 0, 0, false, -1, -1
 	for i := range c.Members {
 		m, its := &c.Members[i], conditions[i]
 		was := m.TieBreaker
@@ -208,6 +208,7 @@ func park(c *cluster.Config, conditions []Condition) {
 			if threatened = true; was || (tieBreaker < 0 && its.CaughtUp) {
 				tieBreaker = i
 			}
+			lagging = i
 		case its.CaughtUp:
 			remaining, staying = remaining+1, staying+1
 		default:
@@ -216,6 +217,9 @@ func park(c *cluster.Config, conditions []Condition) {
 	}
 	if !threatened || staying == 0 || remaining >= cluster.SavePools {
 		return
+	}
+	if tieBreaker < 0 {
+		tieBreaker = lagging // its vote is worth as much
 	}
 	for i := range c.Members {
 		if m := &c.Members[i]; i == tieBreaker && staying == 2 {

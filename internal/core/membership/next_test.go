@@ -49,6 +49,8 @@ func TestNextConfig(t *testing.T) {
 		{"nor in a shutdown", "aV~$ bV~$ cV~$ dV!$ eV!$", ""},
 		{"two that remain park", "aV bV cV! dV! eV!", "aV bV cVt dO eO"},
 		{"also if they need to demote nobody", "aV bV cV!", "aV bV cVt"},
+		{"one that lags breaks their tie too", "aV bV cV!-", "aV bV cVt"},
+		{"unless another has caught up", "aV bV cV!- dV! eV!-", "aV bV cO dVt eO"},
 		{"the tie-breaker stays while it answers", "aV bV cV!t dL! eL!", ""},
 		{"and no longer", "aV bV cVxt dLx eLx", "aV bV cO dL eL"},
 		{"with it, one that remains does without the other", "aV bVx cV!t", "aV bO cO"},
