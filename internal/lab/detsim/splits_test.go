@@ -458,7 +458,7 @@ func TestASlowLastStepGivesWayToWrites(t *testing.T) {
 		c.do(parent, incr)
 		defer c.silencePlanner()(false)
 		// If every step is slow, a leader may hand over before it comes to the last.
-		for _, delay := range []*time.Duration{&c.lastStepTime, &c.workTime} {
+		for _, delay := range []*time.Duration{&c.lastStepTime, &c.stepTime} {
 			*delay = time.Second
 			for end := c.now + 5*time.Second; c.now < end; c.pass(20 * time.Millisecond) {
 				c.orderSplit(parent)

@@ -43,26 +43,31 @@ const slowLastStep = "state: a slow last step of a split"
 
 func (s *workers) run(work func(eval.Evaluator), done func()) {
 	w, e := s.p.w, &stepWatcher{Evaluator: s.Evaluator}
-	if work(e); !e.last || w.lastStepTime == 0 {
+	work(e)
+	delay := w.stepTime
+	if e.last && w.lastStepTime > 0 {
+		w.reached[slowLastStep]++
+		delay += w.lastStepTime
+	}
+	if !e.step || delay == 0 {
 		s.p.post(done)
 		return
 	}
-	w.reached[slowLastStep]++
-	w.after(w.lastStepTime, func() {
+	w.after(delay, func() {
 		if s.p.alive() {
 			s.p.post(done)
 		}
 	})
 }
 
-// stepWatcher notes whether a job is the last step of a split's count.
+// stepWatcher notes whether a job is a step of a split's count, and the last.
 type stepWatcher struct {
 	eval.Evaluator
-	last bool
+	step, last bool
 }
 
 func (e *stepWatcher) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
-	e.last = step.Last
+	e.step, e.last = true, step.Last
 	e.Evaluator.Divide(c, d, step)
 }
 
