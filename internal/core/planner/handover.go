@@ -224,7 +224,8 @@ func (h *handover) replaceGuest(s *shard) (best step) {
 			continue
 		}
 		o := s.opening(only(i), s.standby.Has(i), cluster.ReplicationFactor)
-		o.anchor, o.homing = from.OnDemand && !s.squats(i) && !o.standby, !o.standby
+		o.anchor = from.OnDemand && !s.squats(i) && !o.standby
+		o.homing = !o.standby
 		to := p.destination(s, &o)
 		if !o.anchor {
 			to = p.seatOr(s, &o, to)
