@@ -1,4 +1,4 @@
-# Waiters on several tags get a burst of jobs one by one
+# Waiters on several tags get a burst of jobs one by one (open in part)
 
 **Found by** a model tester, on real processes.
 
@@ -9,6 +9,10 @@
 **Fix.** A gateway runs its transactions on one key in order, and in trains. So such a try passes the turn on once it is submitted, if the next waiter's is a transaction too.
 The first try after a watch still goes alone, since it may come too early. A try on one tag, which could overtake, waits for them all. The bursts now take 0.07 to 0.1 s on a busy machine.
 
-**Cost.** Transactions that a shard's failure sends back to the yard may come in another order, so two waiters of one burst can then swap their jobs.
+**What that broke.** A model-made test of 24 `BLMOVE`s found jobs swapped in 25 of 30 bursts. By reading, a try that met a conflict went to the back of the yard, and one whose tags shared a shard went past it.
+A called waiter's try now does neither (`txn.Request.InTurn`), and none of 36 bursts had a swap.
 
-**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `waiters_across_tags_go_one_by_one.py` and `waiters_across_tags_swap_jobs.py` in `test/faults`.
+**Still open.** A round of over 0.3 s gives up its place in the yard, so waiters of one burst can swap their jobs in a stall. One by one they did not, but a gateway then handed out only 350 jobs a second.
+
+**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `TestWaitersAcrossTagsKeepTheirOrderThroughAConflict` fails without `InTurn`. `TestOpenBugWaitersOfABurstSwapJobsInAStall` shows what is left.
+`waiters_across_tags_go_one_by_one.py`, `waiters_of_a_burst_swap_jobs.py` and `waiters_across_tags_swap_jobs.py` in `test/faults`.

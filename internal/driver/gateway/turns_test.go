@@ -143,3 +143,46 @@ func TestWaitersAcrossTagsGetABurstTogetherAndInOrder(t *testing.T) {
 		})
 	}
 }
+
+// Another gateway changes the list under their tries, at one moment or another.
+func TestWaitersAcrossTagsKeepTheirOrderThroughAConflict(t *testing.T) {
+	for after := 55 * time.Millisecond; after < time.Second; after += 100 * time.Millisecond {
+		far := farAway()
+		withClients(t, far.Cluster, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+			dialFar, stop := servePipesOver(t, far, Options{})
+			defer stop()
+			defer time.Sleep(time.Minute) // for the calls that release keys
+			var waiters []*peer
+			for i := range 6 {
+				waiters = append(waiters, dialFar().block(fmt.Sprintf("blmove jobs working%d left right 0", i)))
+			}
+			time.Sleep(5 * time.Second)
+			pusher := dial().block("rpush jobs 0 1 2 3 4 5")
+			time.Sleep(after)
+			pusher.block("rpush jobs later")
+			for i, waiter := range waiters {
+				waiter.expect(fmt.Sprintf("$%d", i))
+			}
+		})
+	}
+}
+
+func TestOpenBugWaitersOfABurstSwapJobsInAStall(t *testing.T) {
+	openBug(t, "a later waiter got an earlier job", func(t *testing.T) bool {
+		var calls atomic.Int32
+		dial, stop := servePipesOver(t, distant{commandtest.NewCluster(16), func(call router.Call) time.Duration {
+			if mentions(call, "working1") && calls.Add(1) <= 2 {
+				return time.Second
+			}
+			return time.Millisecond
+		}}, Options{})
+		defer stop()
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		var waiters []*peer
+		for i := range 3 {
+			waiters = append(waiters, dial().block(fmt.Sprintf("blmove jobs working%d left right 0", i)))
+		}
+		dial().block("rpush jobs 0 1 2")
+		return string(waiters[1].read().Text) == "2"
+	})
+}

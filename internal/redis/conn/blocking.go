@@ -160,6 +160,7 @@ func (b *blocker) tryWhole() { b.send(b.args, b.foundEmpty) }
 
 func (b *blocker) send(args command.Args, ifNil func()) {
 	o := opOf(args)
+	o.inTurn = b.seat.Called()
 	b.ask(o, args, func(reply []byte) bool {
 		if _, items, rest, _ := resp.Token(reply); items > 0 && b.block.First != nil {
 			key, _, _, _ := resp.Token(rest)

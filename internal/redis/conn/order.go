@@ -77,7 +77,7 @@ func (p *pipeline) startBatch(n int) {
 
 func (p *pipeline) requestOf(o *op) txn.Request {
 	u := command.Unpack(o.body)
-	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Persists: o.persists, Fenced: o.behindFence, Waited: p.waited(o)}
+	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Persists: o.persists, InTurn: o.inTurn, Fenced: o.behindFence, Waited: p.waited(o)}
 }
 
 // finishBatch takes in the results of the first commands of a batch.

@@ -54,6 +54,8 @@ type op struct {
 	patient, persists bool
 	// guarded is its library's.
 	guarded bool
+	// inTurn is its txn.Request.InTurn.
+	inTurn bool
 	// insured means that it has a token of the gateway's, and hidesToken that its reply ends with one for that.
 	insured, hidesToken bool
 	// forbidden means that its user has lost a right to it since it came.

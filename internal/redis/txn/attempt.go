@@ -424,7 +424,7 @@ func (a *attempt) gaveWay(p *part) {
 		a.thinOut()
 	case a.twoPhase:
 		a.retry(p)
-	case a.isCarrier() || a.class().alone:
+	case a.isCarrier() || a.class().alone || a.items[0].InTurn:
 		a.retry(nil)
 	default:
 		a.unless(a.obstacle(), a.arrive) // and others that wait for its keys come along

@@ -82,6 +82,8 @@ type Request struct {
 	Strayed bool
 	// Persists means that its caller makes it again if it fails, so no later request may take effect without it.
 	Persists bool
+	// InTurn keeps it behind this Coordinator's earlier transactions on its keys, and ahead of later ones, unless a shard is slow or fails.
+	InTurn bool
 	// Fenced, unless it is nil, reports whether a write to a tag that must come before this request may still land.
 	// Its caller has waited for those on the tags that it names. Its scripts wait for any others that they come to.
 	Fenced func(tag uint64) bool
