@@ -15,9 +15,12 @@ const HiddenPrefix = "\x00spotkv"
 
 func (o *Once) hidden() bool { return bytes.HasPrefix(o.Token, []byte(HiddenPrefix)) }
 
+// mostGatheredWords bounds a transaction across tags that gets such a token, since with one all its keys are brought to one shard.
+const mostGatheredWords = 4096
+
 // WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
-// In a transaction that adds a reply, for WithoutTokensReply.
-func WithToken(args, once Args) (_ Args, addsReply bool) {
+// In a transaction that adds a reply, for WithoutTokensReply. Spans means that it has several tags.
+func WithToken(args, once Args, spans bool) (_ Args, addsReply bool) {
 	if EncodedLen(args)+2*EncodedLen(once) > MaxRequestBytes {
 		return nil, false
 	} else if !Is(args[0], "_exec") {
@@ -27,11 +30,14 @@ func WithToken(args, once Args) (_ Args, addsReply bool) {
 		return once, false
 	}
 	var sources Sources
-	hasKey := false
+	hasKey, words := false, 0
 	for _, encoded := range args[2:] {
 		queued, _, _ := sources.read(encoded, nil)
 		spec, err := Find(queued)
 		if err != nil || spec.Has(Wraps) {
+			return nil, false
+		}
+		if words += len(queued); spans && (words > mostGatheredWords || (spec.Has(bulk) && !spec.Has(Write))) {
 			return nil, false
 		}
 		keys, _ := spec.KeysIn(queued)

@@ -38,7 +38,7 @@ func (c *session) insure(o *op, args command.Args) command.Args {
 	}
 	s := c.shared
 	once := command.Args{[]byte("once"), fmt.Appendf(nil, "%s%x:%x", command.HiddenPrefix, s.Session, s.tokens.Add(1)), []byte("px"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)}
-	insured, addsReply := command.WithToken(args, once)
+	insured, addsReply := command.WithToken(args, once, o.others != nil)
 	if o.patient = true; insured == nil {
 		return args
 	}

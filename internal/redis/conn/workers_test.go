@@ -431,3 +431,35 @@ func TestBullMQsWorkerGoesOnAtOnceAfterAPauseOfItsGateway(t *testing.T) {
 		})
 	}
 }
+
+// With a token all its keys would be brought to one shard.
+func TestAWorkersHeavyTransactionAcrossTagsRunsWhereItsKeysAre(t *testing.T) {
+	var many []string
+	for i := range 2000 {
+		many = append(many, fmt.Sprintf("hset cart%d f v", i))
+	}
+	for _, c := range []struct {
+		commands []string
+		insured  bool
+	}{
+		{many, false},
+		{[]string{"smembers a", "smembers b", "expire c 9"}, false},
+		{[]string{"smembers a", "expire a 9"}, true},
+		{append(many[:100:100], "lrem queue 1 job"), true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w, insured := newWorld(t, 1, Options{}), false
+			s := w.dialAs("redis-py")
+			s.ask("exists rq:queue")
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				insured = insured || strings.Contains(string(call.Body), command.HiddenPrefix)
+				return apply()
+			}
+			s.ask(slices.Concat([]string{"multi"}, c.commands, []string{"exec"})...)
+			if got := s.replies[len(s.replies)-1]; len(got.Items) != len(c.commands) || insured != c.insured {
+				t.Errorf("%.40q got %d replies, and had a token: %t", c.commands[:2], len(got.Items), insured)
+			}
+			w.finish()
+		})
+	}
+}
