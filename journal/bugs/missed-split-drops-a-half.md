@@ -38,7 +38,10 @@ The stored tables alone would not do, since they lack all writes since the last 
 
 A planner's verdict at first named no depth for a shard that had ever been recovered. It now also names the shard's next id, by which the replica itself sees whether a recovery has overtaken it, as it does with a member's notice. `TestAPlannersVerdictLeavesTheUpperHalfLongAfterARecovery` failed before.
 
-**What it leaves.** A replica with a bad block keeps no relic (`TestOpenBugABadBlockCostsTheUpperHalf`). If the block is in the upper half, `recover` could not use the rows anyway. If it is in the lower half they could be kept, but the store marks damage by whole replicas and hands the mark to heirs. That was not tried.
+A replica with any bad block at first kept no relic. It now tries the count, which reads every row of the upper half. The store no longer hands its mark of damage to heirs, and its scrub blames a half only for blocks with that half's rows.
+`TestABadBlockInTheLowerHalfDoesNotCostTheUpper` and `TestAnHeirIsDamagedOnlyByABadBlockOfItsOwn` failed before. It was not played on real processes.
+
+**What it leaves.** A block in the upper half still costs all of that (`TestOpenBugABadBlockInTheUpperHalfCostsAllOfIt`), though `recover` could not rebuild from it anyway. So does one among the parent's first rows, which the count reads too.
 
 **Test.** `TestAMemberThatMissedASplitKeepsTheUpperHalf`, with a planted bug, and `TestAMemberThatTheParentHasRemovedKeepsTheUpperHalf` cover the first two ways, and `TestARecoveryFindsAChildsLastRows` the third.
 `TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped` cuts the real store's power after the commit, but not in the middle of it.

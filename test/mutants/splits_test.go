@@ -29,6 +29,8 @@ func TestSplitMutants(t *testing.T) {
 			edit{"core/replica/hollow.go", "cutRelics(old, depth), p.doubt", "map[cluster.ShardID]relic(nil), p.doubt"}},
 		"a member that misses a split drops the upper half": {simulated("TestAMemberThatMissedASplitKeepsTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/hollow.go", "if !leavesRelics(old) {", "if true {"}},
+		"any bad block drops the upper half": {simulated("TestABadBlockInTheLowerHalfDoesNotCostTheUpper", "go with the parent's"),
+			edit{"core/replica/hollow.go", "&& hasRows(r) }", "&& hasRows(r) && !r.Unreadable() }"}},
 		"a full disk drops the upper half": {simulated("TestAFullDiskKeepsTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/hollow.go", "&& hasRows(r) }", "&& hasRows(r) && r.host.Disk.Free() > 0 }"}},
 		"a doomed machine keeps the upper half": {simulated("TestADoomedMachineHandsOnTheUpperHalf", "a recovery loses"),

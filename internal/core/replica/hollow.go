@@ -95,10 +95,11 @@ type relic struct {
 	unstored *rows.Layer
 }
 
+// leavesRelics holds for a damaged replica too, whose bad block may have none of the children's rows.
 func leavesRelics(r *Replica) bool { return r.host.Format >= cluster.Format7 && hasRows(r) }
 
-// hasRows reports whether a replica's rows are of use to a recovery.
-func hasRows(r *Replica) bool { return (!r.state.Hollow || r.state.Relic) && !r.Unreadable() }
+// hasRows reports whether a replica has any that a recovery could use, if it can read them.
+func hasRows(r *Replica) bool { return !r.state.Hollow || r.state.Relic }
 
 // awaitsRoomForRelics reports whether a replica must stay as it is, since its shard has reached some depth without it,
 // and the disk could not write the children's unstored rows.

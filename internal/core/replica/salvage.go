@@ -60,7 +60,7 @@ func (s *salvage) tick(r *Replica) {
 	if s.since, s.next = cmp.Or(s.since, h.now), h.now+move.OrderInterval; s.pending {
 		s.homeless = 0
 	}
-	if !hasRows(r) || (led && r.state.Hollow) {
+	if !hasRows(r) || r.Unreadable() || (led && r.state.Hollow) {
 		*s = salvage{next: s.next}
 		return
 	}

@@ -139,6 +139,7 @@ func (s *Store) replace(jobs []*job) error {
 		for i, j := range jobs {
 			for _, v := range heirs[i] {
 				v.succeed(cmp.Or(c.shards[j.shard], s.catalog.shards[j.shard]))
+				v.damaged.Store(false)
 				c.shards[v.shard] = v
 			}
 			if j.drop || j.next != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 // The scrub reads every table over and over. Without it a bad block in cold rows would
@@ -62,10 +63,19 @@ func (s *Store) verify(v *version, reader func(*file) io.ReaderAt) {
 		if v.damaged.Load() || s.stopping() {
 			return
 		}
-		if err := t.Verify(reader(fileOf(t)), t.Offset); err != nil && !errors.Is(err, errAbandoned) {
+		if err := t.Verify(reader(fileOf(t)), t.Offset); err != nil && !errors.Is(err, errAbandoned) && !v.avoidsHoles(t) {
 			_ = s.failRead(v, err)
 		}
 	}
+}
+
+// avoidsHoles reports whether a table that has failed its check is shared with another half, and only that one's rows are unreadable.
+func (v *version) avoidsHoles(t *table.Table) bool {
+	if !v.clipped || !fileOf(t).retainIfUsed() {
+		return false
+	}
+	defer fileOf(t).release()
+	return len(table.Stack{t}.Holes([]rows.Span{v.span}, func(int) bool { return true })) == 0
 }
 
 // scrubReader reads a file slowly. It holds the file only during each read, so

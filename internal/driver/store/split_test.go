@@ -170,3 +170,27 @@ func TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped(t *testing.T) {
 		f.check()
 	}
 }
+
+func TestAnHeirIsDamagedOnlyByABadBlockOfItsOwn(t *testing.T) {
+	for _, own := range []bool{false, true} {
+		f := newFamily(t, roomy{vfs.NewMem()})
+		f.checkpoint(rand.New(rand.NewPCG(1, 1)), 500)
+		verify := func(shard cluster.ShardID) bool {
+			f.do(func(done func()) { f.Verify(f.span(shard), done) })
+			return f.Damaged(f.span(shard))
+		}
+		f.harm(0, func(size int64) int64 { return map[bool]int64{false: size / 4, true: size * 3 / 4}[own] })
+		if !verify(0) {
+			t.Fatal("the parent is sound")
+		}
+		f.split(0)
+		_, size := f.wanted(1)
+		heirs := []disk.ShardChanges{{Shard: 1, Span: f.span(1), RowBytes: size, Rows: rows.NewLayer()}}
+		f.do(func(done func()) { f.Bequeath(0, f.span(0), nil, nil, heirs, done) })
+		if delete(f.depths, 0); verify(1) != own {
+			t.Errorf("with the block in its own half: %t, the heir is damaged: %t", own, !own)
+		} else if !own {
+			f.check()
+		}
+	}
+}

@@ -76,6 +76,34 @@ func TestDamagedReplicasKeepTheLogForTheOnlySoundOne(t *testing.T) {
 	})
 }
 
+// The fifth is down while the log passes it, and only then do the blocks go bad.
+func TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
+	t.Parallel()
+	healed := false
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.profile, w.setup.checkpointBytes, w.setup.onDemand = scripted, 256, 0
+		w.foundAndSettle()
+		w.startTraffic()
+		members := w.members(0)
+		w.kill(members[4])
+		for i := range 100 {
+			w.call(w.gateways[0], &key{name: fmt.Sprint("row", i%8)}, request{verb: "SET", value: strings.Repeat("v", 4000)})
+			w.pass(time.Second / 2)
+		}
+		span := w.spec.FoundingMap().Span(0)
+		keys := storedKeys(w.leader(0), span)
+		for _, m := range members[:4] {
+			bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[len(keys)/2]}, w.now}
+			m.image.badBlocks[0], m.drive.found[bad] = bad, true
+		}
+		w.boot(members[4])
+		healed = w.await(healTime, w.noBadBlocks)
+	})
+	if !healed && !t.Failed() {
+		t.Skip("expected to fail: no disk has the rows of the hole (journal/bugs/shared-hole-and-a-laggard.md)")
+	}
+}
+
 func TestDamagedReplicasDoNotHandTheLeadRound(t *testing.T) {
 	t.Parallel()
 	inFleet(t, 1, 7, 1, 1, func(w *world) {

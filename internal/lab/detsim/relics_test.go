@@ -120,27 +120,52 @@ func TestAPlannersVerdictLeavesTheUpperHalfLongAfterARecovery(t *testing.T) {
 	})
 }
 
-// The bad block has only rows of the lower half.
-func TestOpenBugABadBlockCostsTheUpperHalf(t *testing.T) {
+// passSplitWithABadBlock has an anchor hold one of the child's keys, and miss the split. One stored row of some half is unreadable.
+// If it keeps the child's rows, a recovery has to find that key.
+func passSplitWithABadBlock(t *testing.T, half cluster.ShardID) (kept bool) {
 	inCradle(t, func(c *cradle) {
 		c.setup.profile = beyond
-		anchor := c.addAnchor()
-		c.do(parent, "INCR "+c.keyIn(child, 0))
+		anchor, incr := c.addAnchor(), "INCR "+c.keyIn(child, 0)
+		c.do(parent, incr)
 		for n := range 8 {
-			c.do(parent, "SET "+c.keyIn(parent, n)+" "+strings.Repeat("v", c.setup.checkpointBytes/4))
+			c.do(parent, "SET "+c.keyIn(half, n+1)+" "+strings.Repeat("v", c.setup.checkpointBytes/4))
 		}
 		c.pass(time.Minute)
 		feed, include := c.starve(anchor), c.exclude(anchor)
 		c.split()
 		c.lead = c.leader(parent)
 		span := c.spec.FoundingMap().Span(0)
-		keys := storedKeys(anchor, span)
+		keys := storedKeys(anchor, c.spec.Hashes(half, 1).Span())
 		bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[1]}, c.now}
 		anchor.image.badBlocks[parent], anchor.drive.found[bad] = bad, true
-		if c.passSplit(anchor); anchor.replicas[child] == nil || !anchor.replicas[child].replica.Facts().Relic {
-			t.Skip("expected to fail: the member keeps none of the child's rows (journal/bugs/missed-split-drops-a-half.md)")
+		c.passSplit(anchor)
+		if kept = anchor.replicas[child] != nil && anchor.replicas[child].replica.Facts().Relic; !kept {
+			feed(false)
+			include(false)
+			return
+		}
+		for _, m := range c.spot() {
+			c.destroy(m)
 		}
 		feed(false)
 		include(false)
+		c.pass(20 * time.Second)
+		c.recoverCells()
+		c.supplyMissingPools()
+		c.awaitHealth("after a recovery", healTime)
+		c.expect("a recovery loses what its survivor had", child, incr, ":2")
 	})
+	return kept
+}
+
+func TestABadBlockInTheLowerHalfDoesNotCostTheUpper(t *testing.T) {
+	if !passSplitWithABadBlock(t, parent) {
+		t.Error("the child's rows go with the parent's")
+	}
+}
+
+func TestOpenBugABadBlockInTheUpperHalfCostsAllOfIt(t *testing.T) {
+	if !passSplitWithABadBlock(t, child) {
+		t.Skip("expected to fail: the member keeps none of the child's rows (journal/bugs/missed-split-drops-a-half.md)")
+	}
 }

@@ -159,6 +159,9 @@ func (s *Shard) DivideNow() (*entry.Division, error) {
 		call.Locks = nil
 		call.Tx.Begin(rows.Overlay{Top: written, Base: s.AppliedOver(stored)})
 		if s.front.Evaluator.Divide(call, &d, eval.DivisionStep{Last: last}); call.Err != nil {
+			if err := stored.Close(); err != nil {
+				return nil, err // rows in a bad block seemed to be missing
+			}
 			panic(call.Panic) // the replica is closed, and only a restart brings it back as it was
 		}
 		if changes = entry.AppendTotals(changes, &call.Effects); !last {
