@@ -14,7 +14,7 @@ When two groups serve one shard, the planner has the earlier one change its conf
 At first such a replica was kept for good. A model tester then lost writes with no snapshot at all: two machines were away for ten restarts of the rest, never caught up, and refused the rescue copies of a wave
 (`returners_never_catch_up.py`, `TestMachinesThatMissMoreRevivalsThanAreListedCatchUp`).
 
-**What is left.** A true shard without a majority looks just like those two machines, and is still overwritten. No test shows that.
+**What is left.** A true shard without a majority looks just like those two machines, and is still overwritten. `TestOpenBugAFormerSelfThatRestartsOftenBeatsALeaderlessShard` shows that. With two restarts in its place, none of eight seeds rolled back.
 
 **Cost.** Both sides halt until one is stopped. A machine that is away while all its shard's other voters restart together eight times waits 10 s to catch up. Rolling restarts no longer count.
 

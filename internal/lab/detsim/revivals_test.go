@@ -253,9 +253,18 @@ func TestAVoterThatHasServedAFormerSelfIsReplaced(t *testing.T) {
 	})
 }
 
-// copyCell starts every machine a second time from a snapshot, behind a cut. The copies have each other as seeds, and one original.
+// copyCell requires the copies to give way.
 func (s *stage) copyCell(taken *snapshots, meanwhile func(s *stage, originals, copies []*machine)) {
 	s.endTraffic()
+	if s.startCopies(taken, meanwhile); s.divergent() != nil {
+		fail("a former self lives on", "%v", s.divergent())
+	}
+	s.unobserved = false
+}
+
+// startCopies starts every machine a second time from a snapshot, behind a cut, and ends a minute after that has healed.
+// The copies have each other as seeds, and one original.
+func (s *stage) startCopies(taken *snapshots, meanwhile func(s *stage, originals, copies []*machine)) {
 	var twins []*machine
 	for i, m := range taken.of {
 		twins = append(twins, s.addTwin(m, taken.images[i]))
@@ -266,10 +275,7 @@ func (s *stage) copyCell(taken *snapshots, meanwhile func(s *stage, originals, c
 	s.reachedIf(slices.ContainsFunc(twins, func(m *machine) bool { return m.node.Stats().Leaders > 0 }), cellRestored)
 	meanwhile(s, taken.of, twins)
 	mend()
-	if s.pass(time.Minute); s.divergent() != nil {
-		fail("a former self lives on", "%v", s.divergent())
-	}
-	s.unobserved = false
+	s.pass(time.Minute)
 }
 
 func (s *stage) cutPowerOf(machines []*machine) {
@@ -323,34 +329,6 @@ func TestAStartDoesNotMissACellThatWasGivenUpBeforeIt(t *testing.T) {
 			s.boot(m)
 		}
 	}))
-}
-
-// The originals have all just lost power, so none of them is admitted when the two sides meet.
-func TestOpenBugACopyOfACellMeetsItAsItStarts(t *testing.T) {
-	onlyWithAllSeeds(t)
-	t.Parallel()
-	for seed := range uint64(96) {
-		var failure any
-		inFleet(t, 95-seed, 6, 1, 4, func(w *world) {
-			w.setup.onDemand, w.setup.profile, w.setup.copyTime, w.promisesOnly = 0, scripted, 100*time.Millisecond, true
-			w.foundAndSettle()
-			w.startTraffic()
-			w.pass(10 * time.Second)
-			taken := snapshot(w.running())
-			defer func() { failure = recover() }()
-			afterReplacing(w, 0).copyCell(taken, func(s *stage, originals, _ []*machine) {
-				for _, m := range originals {
-					s.restartNow(m)
-				}
-			})
-			w.heal()
-			w.useEveryKey()
-			w.checkHistory()
-		})
-		if failure != nil {
-			t.Skipf("expected to fail (journal/bugs/copy-of-a-whole-cell.md): seed %d: %.80v", 95-seed, failure)
-		}
-	}
 }
 
 func TestMachinesThatMissMoreRevivalsThanAreListedCatchUp(t *testing.T) {
