@@ -40,7 +40,7 @@ const Format6 Format = 6
 //   - a configuration's absent nodes and owed write
 //   - transactions that carry each script's source once, and those that pin streams
 //   - the command _recovery, the atlas's nameplates and unmet machines, restores of some hashes by the nodes, and the refusal of older programs' backups and restores
-//   - restores' leases, and tokens whose replies are withheld: the commands _lease, _doubt and _vouch. The command _refilled, and its row
+//   - restores' leases, and tokens whose replies are withheld: the commands _lease, _runner, _doubt and _vouch. The command _refilled, and its row
 //   - the record of a cut-over, and the command _cutover
 //   - hollow replicas that keep their rows as relics
 //   - a configuration's revivals, a message's era and history, and the atlas's verdicts on them and its word that none has gone unlisted

@@ -37,6 +37,8 @@ type Pruning struct {
 	// staying has the numbers of the backups that stay, and runs their folders of shards' files.
 	staying map[int]bool
 	runs    map[string]bool
+	// listed has the sorted names in some folders of shards' files.
+	listed map[string][]string
 }
 
 // Kept is a folder that stays.
@@ -52,7 +54,7 @@ func PlanPruning(ctx context.Context, place Storage, keep int, describe func(*Ma
 	if err != nil {
 		return nil, err
 	}
-	p := &Pruning{series: s, needed: map[string]bool{}, staying: map[int]bool{}, runs: map[string]bool{}}
+	p := &Pruning{series: s, needed: map[string]bool{}, staying: map[int]bool{}, runs: map[string]bool{}, listed: map[string][]string{}}
 	_, whole, err := p.survey(ctx, keep)
 	if err != nil || len(whole) == 0 {
 		return p, err
@@ -114,6 +116,31 @@ func (p *Pruning) keep(ctx context.Context, f folder, running bool, describe fun
 	}
 	p.Kept = append(p.Kept, Kept{folderName(f.number), describe(m)})
 	p.spare(f, m)
+	return p.checkFiles(ctx, f, m)
+}
+
+// checkFiles fails unless a backup that stays has all its files. It does not read them.
+func (p *Pruning) checkFiles(ctx context.Context, f folder, m *Manifest) error {
+	for _, shard := range m.shardIDs() {
+		part := m.part(shard)
+		if !part.saved() {
+			continue
+		}
+		for _, file := range append([]Base{{Stored: part.Stored}}, part.Bases...) {
+			dir, name := path.Split(path.Join(folderName(f.number), fileName(file.Run, shard)))
+			if p.listed[dir] == nil {
+				names, err := p.list(ctx, p.Folder(path.Clean(dir)))
+				if err != nil {
+					return err
+				}
+				p.listed[dir] = slices.Sorted(slices.Values(names))
+			}
+			if _, found := slices.BinarySearch(p.listed[dir], name); !found {
+				return fmt.Errorf("%w: %s needs %s, which is missing. Nothing was deleted, since an older backup may be the last sound one. "+
+					"Put the file back, or take new backups until this one is not among those to keep", ErrDamaged, f, dir+name)
+			}
+		}
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -45,5 +46,19 @@ func TestABackupThatIsOvertakenOutlastsPruning(t *testing.T) {
 	prune(t, place, 1)
 	if left, err := os.ReadDir(in("")); err != nil || len(left) != 2 {
 		t.Errorf("once it had ended, pruning left %v, %v", left, err)
+	}
+}
+
+func TestPruningDeletesNothingIfAKeptBackupLacksAFile(t *testing.T) {
+	for _, night := range []string{"000003", "000001"} { // its own, and one that it borrows from
+		place, _, in := threeNights(t)
+		files, err := filepath.Glob(in(night + "/*/shard-*.zst"))
+		must(t, err)
+		for _, file := range files {
+			must(t, os.Remove(file))
+		}
+		if _, err := PlanPruning(t.Context(), place, 1, func(m *Manifest) string { return m.ID }, testOptions); !errors.Is(err, ErrDamaged) {
+			t.Errorf("without the files of %s: %v", night, err)
+		}
 	}
 }

@@ -111,7 +111,7 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 	case keys == 0:
 		return nil, nil
 	case earlier.id == r.note.id && !r.Afresh:
-		// The earlier run may be alive, and skips what its marks cover. So only runs that do the same to each key share those.
+		// A run that is not taken over skips what its marks cover. So only runs that do the same to each key share those.
 		if (r.existing == Overwrite) == (earlier.rule == Overwrite) {
 			return &earlier, nil
 		} else if r.existing == Keep {
@@ -203,13 +203,19 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 	}
 	r.run = rand.Uint64() | 1
 	r.note.marks = cmp.Or(r.note.marks, r.run)
+	if err := r.takeOver(ctx); err != nil {
+		return err
+	}
 	return r.renew(ctx)
 }
 
 // renew writes the note and the seals if that is due, and fails with command.ErrFlushed after a flush.
 func (r *restore) renew(ctx context.Context) (err error) {
 	r.renewals.Do(func() {
-		if err = r.writeNote(ctx, r.note.String()); err == nil && time.Since(r.sealed) > resealEvery {
+		if err = r.checkLatest(ctx); err == nil {
+			err = r.writeNote(ctx, r.note.String())
+		}
+		if err == nil && time.Since(r.sealed) > resealEvery {
 			err = r.checkSeals(ctx)
 		}
 	})

@@ -429,3 +429,35 @@ func TestAJobIsCompleteThoughItsLastWriteLosesItsReply(t *testing.T) {
 		}
 	})
 }
+
+// The first run stalls after one write, and goes on only when its rerun has ended and the application has begun.
+func TestARunThatWasTakenOverUndoesNoWrite(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		for _, c := range []struct {
+			first, second Existing
+			afresh        bool
+		}{
+			{Refuse, Refuse, false}, {Overwrite, Overwrite, false}, {Keep, Keep, false},
+			{Refuse, Overwrite, true}, {Overwrite, Keep, true}, {Keep, Keep, true},
+		} {
+			run, target := jobOf(numbered("key", 2000)), commandtest.NewCluster(1)
+			var stalled atomic.Bool
+			target.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				result := apply()
+				if isLoad(call) && stalled.CompareAndSwap(false, true) {
+					target.Split(0)
+					must(t, run(t.Context(), target, c.second, Options{Afresh: c.afresh}))
+					target.Split(0)
+					for _, key := range keysOf(t, target) {
+						write(t, target, "del", string(key))
+					}
+				}
+				return result
+			}
+			err := run(t.Context(), target, c.first, Options{})
+			if revived := len(keysOf(t, target)); revived > 0 || err == nil {
+				t.Errorf("%+v: the first run revived %d keys, and ended with %v", c, revived, err)
+			}
+		}
+	})
+}

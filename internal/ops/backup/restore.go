@@ -276,6 +276,8 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 		}
 	}
 	switch {
+	case errors.Is(err, errTakenOver):
+		return fmt.Errorf("%w, so this %s has stopped. Go by that run's result", errTakenOver, job)
 	case errors.Is(err, errRebuilt):
 		return fmt.Errorf("%w\nThe %s is incomplete. Run it again with --afresh, and --existing=keep or --existing=overwrite", err, job)
 	case errors.Is(err, command.ErrFlushed):

@@ -88,10 +88,13 @@ func (r *restore) takeLease(ctx context.Context, lapsed uint64) (uint64, error) 
 		_, err = r.stepLease(ctx, t.id, command.Renew)
 	}
 	if err == nil {
+		err = r.checkLatest(ctx)
+	}
+	if err == nil {
 		t.stop = r.keepLease(context.WithoutCancel(ctx), t.id)
 		err = r.eachToken(ctx, command.Keyspace.DoubtTokens)
 	}
-	if t.ready = err == nil; err != nil && !errors.Is(err, errLapsed) {
+	if t.ready = err == nil; err != nil && !errors.Is(err, errLapsed) && !errors.Is(err, errTakenOver) {
 		err = leaseError{err}
 	}
 	return t.id, err
@@ -158,7 +161,7 @@ func (r *restore) endLease(ctx context.Context, whole bool) error {
 func (r *restore) stepLease(ctx context.Context, id uint64, step command.LeaseStep) (bool, error) {
 	var joined atomic.Bool
 	err := r.inEveryShard(ctx, stepsAtOnce, func(k command.Keyspace, shard cluster.Range) error {
-		alone, err := k.StepLease(shard.HashRange, command.Lease{ID: id, Job: r.note.marks}, step)
+		alone, err := k.StepLease(shard.HashRange, command.Lease{ID: id, Job: r.note.marks, Kin: r.kin()}, step)
 		if err == nil && !alone {
 			joined.Store(true)
 		}

@@ -140,8 +140,8 @@ func (f *fence) survey(ctx context.Context, families []*family) (servers []*serv
 		}
 	}
 	for _, family := range families {
-		for _, addr := range append([]string{family.master.addr}, family.part.Addrs...) {
-			if s := family.servers[addr]; s != nil && s.history == family.master.history {
+		for _, addr := range slices.Concat([]string{family.master.addr}, family.part.Addrs, f.from.Addrs) {
+			if s := family.servers[addr]; s != nil && family.has(s) {
 				add(addr, func(other *server) bool { return other.process == s.process })
 			}
 		}

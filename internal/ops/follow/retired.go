@@ -49,7 +49,7 @@ func (c *comparison) checkNoneSilent() error {
 	var silent []string
 	for _, f := range c.families {
 		for _, addr := range f.part.Addrs {
-			if f.failures[addr] != nil {
+			if s := f.servers[addr]; f.failures[addr] != nil || (s != nil && f.isAstray(s)) {
 				silent = append(silent, addr)
 			}
 		}
@@ -61,7 +61,7 @@ func (c *comparison) checkNoneSilent() error {
 	}
 	slices.Sort(silent)
 	if silent = c.from.unretired(slices.Compact(silent)); len(silent) > 0 {
-		return fmt.Errorf("these servers of the source do not answer, and may take writes now or later: %s\n"+
+		return fmt.Errorf("these servers of the source do not answer, or follow one that does not, and may take writes now or later: %s\n"+
 			"Bring them back. If you are sure that none is a master, or will ever be one, pass %s", strings.Join(silent, ", "), c.from.retireFlag(silent))
 	}
 	return nil

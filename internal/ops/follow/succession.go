@@ -66,6 +66,17 @@ func (f *family) lead(addr string) *server {
 	return nil
 }
 
+// has reports whether a server has the master's data, or will take it once its link is up.
+func (f *family) has(s *server) bool {
+	master := f.lead(s.addr)
+	return s.history == f.master.history || (!s.clustered && master != nil && master.process == f.master.process)
+}
+
+// isAstray reports whether a server is a replica without the master's data, whose own master does not answer.
+func (f *family) isAstray(s *server) bool {
+	return !s.clustered && !f.has(s) && f.lead(s.addr) == nil
+}
+
 // choose returns the only server that claims the part, if that is the one that was named, or can be shown to succeed the last.
 func (f *family) choose(named []string, fresh bool) (*server, error) {
 	p, last := f.part, f.part.Addrs[0]

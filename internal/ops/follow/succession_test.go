@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"net"
 	"slices"
 	"testing"
 
@@ -181,4 +182,25 @@ func TestAClustersFailoverIsFollowedButNoOtherCluster(t *testing.T) {
 	b.want("exists {b}cart {b}order {b}payroll", ":2")
 	promoted.want("set {b}late 1", "NOREPLICAS")
 	theirs[0].do("set {b}payroll 2")
+}
+
+func TestAReplicaThatHasLostItsLinkIsFencedOrStopsACutOver(t *testing.T) {
+	for name, astray := range map[string]bool{"it points to the master": false, "it points nowhere": true} {
+		t.Run(name, func(t *testing.T) {
+			b, r, master, replica := followedPair(t)
+			host, port, _ := net.SplitHostPort(master.addr)
+			if astray {
+				port = "1"
+			}
+			replica.do("config set masteruser gone masterauth stale", "replicaof no one", "replicaof "+host+" "+port)
+			r.awaitPlan("no heir", func(p Part) bool { return len(p.Heirs) == 0 })
+			if err := b.cutOver(named(master), false); astray {
+				wantError(t, err, "--retired "+replica.addr)
+			} else {
+				must(t, err)
+				replica.do("replicaof no one")
+				replica.want("set cart 2", "NOREPLICAS")
+			}
+		})
+	}
 }

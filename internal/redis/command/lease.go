@@ -32,6 +32,7 @@ var leasesName = []byte{ofNote, 'l'}
 type Lease struct {
 	// ID is not zero. Job is that of the run's streams.
 	ID, Job uint64
+	Kin     Kin
 }
 
 // LeaseStep is one round of a lease.
@@ -47,12 +48,14 @@ const (
 	// End refuses the run's later writes, and Lift then ends the doubt.
 	End
 	Lift
+	// Oust is no step of a lease. It refuses the later writes under all of a Kin's.
+	Oust
 )
 
 // StepLease takes a step in one shard, and is safe to repeat. It needs cluster.Format7.
 // It reports whether the job is alone: it took its first lease so, and has found none of its keys there already.
 func (k Keyspace) StepLease(shard cluster.HashRange, l Lease, step LeaseStep) (alone bool, err error) {
-	v, err := k.Ask(shard, true, Args{[]byte("_lease"), codec.AppendUints(nil, l.ID, l.Job, uint64(step))})
+	v, err := k.Ask(shard, true, Args{[]byte("_lease"), codec.AppendUints(nil, l.ID, l.Job, uint64(l.Kin), uint64(step))})
 	return v.Int == 1, err
 }
 
@@ -78,7 +81,7 @@ func loadLeases(x *request) (l leases, err error) {
 	}
 	r := codec.NewReader(l.row.payload)
 	for l.alone = r.Uint(); r.More(); {
-		if h := (heldLease{Lease{r.Uint(), r.Uint()}, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}); !x.expired(h.doubtsUntil) {
+		if h := (heldLease{Lease{r.Uint(), r.Uint(), Kin(r.Uint())}, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}); !x.expired(h.doubtsUntil) {
 			l.held = append(l.held, h)
 		}
 	}
@@ -88,7 +91,7 @@ func loadLeases(x *request) (l leases, err error) {
 func (l *leases) store() {
 	l.row.kind, l.row.payload = stringKind, codec.AppendUints(nil, l.alone)
 	for _, h := range l.held {
-		l.row.payload = codec.AppendUints(l.row.payload, h.ID, h.Job, uint64(h.writesUntil), uint64(h.doubtsUntil))
+		l.row.payload = codec.AppendUints(l.row.payload, h.ID, h.Job, uint64(h.Kin), uint64(h.writesUntil), uint64(h.doubtsUntil))
 	}
 	if l.alone == 0 && len(l.held) == 0 {
 		l.x.saveUntil(&l.row, 0)
@@ -129,8 +132,8 @@ func doubtsNewTokens(x *request) (bool, error) {
 // stepLease is "_lease step".
 func stepLease(x *request, args Args) error {
 	r := codec.NewReader(args[1])
-	asked, step := Lease{r.Uint(), r.Uint()}, r.Uint()
-	if r.Err() != nil || asked.ID == 0 || step > uint64(Lift) {
+	asked, step := Lease{r.Uint(), r.Uint(), Kin(r.Uint())}, r.Uint()
+	if r.Err() != nil || asked.ID == 0 || step > uint64(Oust) {
 		return errMalformed
 	}
 	l, err := loadLeases(x)
@@ -158,6 +161,13 @@ func (l *leases) step(asked Lease, step LeaseStep) error {
 		}
 	case End:
 		next.writesUntil = 0
+	case Oust:
+		for i := range l.held {
+			if l.held[i].Kin == asked.Kin {
+				l.held[i].writesUntil = 0
+			}
+		}
+		return nil
 	case Take, Lift:
 	}
 	if l.held = slices.DeleteFunc(l.held, func(h heldLease) bool { return h.ID == asked.ID }); step != Lift {

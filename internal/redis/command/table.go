@@ -326,6 +326,7 @@ func table() []group {
 			def("_lease", 2, internal|Write, none, stepLease, "", ""),
 			def("_doubt", 4, internal|Write, none, outwaiting(doubtStep), "", ""),
 			def("_vouch", 4, internal|Write, none, vouchStep, "", ""),
+			def("_runner", 2, internal, none, swapRunner, "", ""),
 			def("_refilled", 2, internal|Write, none, noteRefilled, "", ""),
 			def("_recovery", 1, internal, none, tellRecovery, "", ""),
 			def("_stamps", -2, internal, none, tellStamps, "", ""),
