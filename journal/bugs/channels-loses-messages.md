@@ -11,4 +11,4 @@ and a client that has only closed its sending side still reads its job, so that 
 
 The same story was then played on a Valkey behind a relay, which made a write take as long, about 2 ms. Of 1,800 messages it lost 37, 32 and 28, and the gateway 33, 33 and 34. So the loss is the library's.
 
-**Test.** `channels_as_on_valkey.py` compares them. `channels_loses_messages.py` is now among the terms.
+**Test.** `channels_as_on_valkey.py` compares them. `channels_loses_messages.py` is expected to fail.
