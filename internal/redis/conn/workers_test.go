@@ -463,3 +463,18 @@ func TestAWorkersHeavyTransactionAcrossTagsRunsWhereItsKeysAre(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenBugAWorkersPipelineTakesARoundForEachWriteBehindARead(t *testing.T) {
+	const pairs = 100
+	var calls int
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.dialAs("redis-py").ask(slices.Repeat([]string{"incr rq:n", "get rq:n"}, pairs)...)
+		calls = w.submitted
+		w.finish()
+	})
+	if calls >= pairs {
+		t.Skipf("it took %d calls", calls)
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
