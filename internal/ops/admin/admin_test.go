@@ -31,6 +31,8 @@ type fleet struct {
 	silentCells []cluster.CellSummary
 	// unwritten counts the descriptions in which the second cell's row is still the founding's.
 	unwritten int
+	// late is a machine that has yet to join.
+	late cluster.NodeID
 	// added lists the second cell, whatever the spec says.
 	added    bool
 	commands []string
@@ -74,9 +76,12 @@ func startFleet(t *testing.T, spec cluster.Spec, dead ...cluster.NodeID) *fleet 
 var twoCells = cluster.Spec{ID: 1, Shards: 2, Cells: 2}
 
 func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Control {
-	cell := slices.DeleteFunc(slices.Clone(f.machines), func(m cluster.Machine) bool { return m.Cell != self.Cell })
+	cell := slices.DeleteFunc(slices.Clone(f.machines), func(m cluster.Machine) bool { return m.Cell != self.Cell || m.ID == f.late })
 	planner := f.planners[self.Cell]
 	atlas := cluster.Atlas{{Contacts: []cluster.Contact{f.machines[0].Contact()}}, {Cell: 1, Contacts: []cluster.Contact{f.machines[5].Contact()}}}
+	if f.machines[5].Cell != 1 {
+		atlas[1].Contacts[0] = f.machines[6].Contact()
+	}
 	switch q := question.(type) {
 	case *wire.StatusQuery:
 		if self.ID != planner {

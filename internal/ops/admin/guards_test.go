@@ -108,3 +108,21 @@ func TestAnOrderToRecreateAShardCarriesItsMarkForOlderNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoverAsksTheMachinesThatJoinWhileTheLostAreSwitchedOff(t *testing.T) {
+	for name, dead := range map[string][]cluster.NodeID{"it answers": {3, 4, 5}, "it has died": {3, 4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, twoCells, dead...)
+			f.change(func() { f.machines[5].Cell, f.late = 0, 6 })
+			plan, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true, AcceptDataLoss: true, SwitchOff: func(context.Context, cluster.Machine) error {
+				f.change(func() { f.late = 0 })
+				return nil
+			}})
+			if slices.Contains(dead, 6) {
+				wantError(t, err, "changed meanwhile")
+			} else if err != nil || !strings.Contains(plan.String(), "Rebuild shard 0 from m6") {
+				t.Errorf("got %v, and the plan:\n%v", err, plan)
+			}
+		})
+	}
+}

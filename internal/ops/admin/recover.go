@@ -209,6 +209,9 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			return plan, errors.Join(err, errOnlyFenced)
 		}
 	}
+	if err := c.addNewcomers(ctx, cells); err != nil {
+		return plan, errors.Join(err, errOnlyFenced)
+	}
 	// Only now can the lost machines no longer add to a survivor's log.
 	for _, cell := range cells {
 		if cell.onlySpares() {
@@ -220,7 +223,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 			return plan, errors.Join(err, errOnlyFenced)
 		}
 		if len(cell.lost) > fenced {
-			return plan, fmt.Errorf("the membership in cell %d changed meanwhile: run this again", cell.cell)
+			return plan, errMembershipChanged(cell.cell)
 		}
 	}
 	shown := plan
