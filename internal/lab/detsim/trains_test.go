@@ -155,27 +155,33 @@ func TestHundredsOfGatewaysServeAHotKey(t *testing.T) {
 		w.tell(func(s *stage) {
 			s.rest()
 			c := &counting{world: w, prefix: "order"}
-			keys, _ := c.countersApart(2)
-			var all []*txn.Coordinator
-			for i := range 256 {
-				all = append(all, w.addCoordinator(i, time.Second))
-			}
-			for user := range 3000 {
-				order := &check.Counting{Outcome: check.Unknown, Start: w.now, Counts: []check.Count{{Key: 100 + user, Adds: true}, {Key: keys[0], Adds: true}, {Key: keys[1], Adds: true}}}
-				through := w.rand.IntN(len(all))
-				c.history = append(c.history, order)
-				w.gateways[through%gateways].process.post(func() { c.run(all[through].NewStream(), []*check.Counting{order}, func() {}) })
-				w.pass(2 * time.Millisecond)
-			}
-			w.pass(hold)
-			if err := check.Counters(c.history); err != nil {
-				fail(miscounted, "%v", err)
-			}
+			all := c.offerHotOrders(256, time.Second, 3000, 2*time.Millisecond)
 			if failed := slices.DeleteFunc(c.history, func(order *check.Counting) bool { return order.Outcome == check.Done }); len(failed) > 1500 {
 				t.Errorf("%d orders have failed, and one gateway has %+v", len(failed), all[0].Counts())
 			}
 		})
 	})
+}
+
+// offerHotOrders sends orders on two hot keys through new coordinators at random, and checks their counts.
+func (c *counting) offerHotOrders(coordinators int, theirHold time.Duration, orders int, apart time.Duration) (all []*txn.Coordinator) {
+	w := c.world
+	keys, _ := c.countersApart(2)
+	for i := range coordinators {
+		all = append(all, w.addCoordinator(i, theirHold))
+	}
+	for user := range orders {
+		order := &check.Counting{Outcome: check.Unknown, Start: w.now, Counts: []check.Count{{Key: 100 + user, Adds: true}, {Key: keys[0], Adds: true}, {Key: keys[1], Adds: true}}}
+		through := w.rand.IntN(len(all))
+		c.history = append(c.history, order)
+		w.gateways[through%gateways].process.post(func() { c.run(all[through].NewStream(), []*check.Counting{order}, func() {}) })
+		w.pass(apart)
+	}
+	w.pass(hold)
+	if err := check.Counters(c.history); err != nil {
+		fail(miscounted, "%v", err)
+	}
+	return all
 }
 
 // addCoordinator returns one more, on a gateway's router.
