@@ -12,8 +12,9 @@ redis-py, node-redis and ioredis name themselves, and send no pipeline again whi
 
 **What is left.** With other drivers, slow scripts and transactions, and small requests with large replies on a thin link, are still taken for stalls. The error is honest, and they work one at a time.
 
-**What else was tried.** Nothing was built. A stall need not take a second attempt: a leader that waits for paused followers looks to the gateway like one that computes. Only the node could say which, in a new field of its reply.
-Undoing `6637f75`, or marking scripts too, would let a client that resends count twice after two stalls, which is worse than an error.
+**What else was tried.** Marking scripts too was built, and the open test passed. But `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends`, with scripts in place of its `INCR`s, then took 3 s, at which a client sends it all again.
+The gateway sees the same in both stories, so no rule of its own serves both. A stall need not take a second attempt: a leader that waits for paused followers looks to the gateway like one that computes. Only the node could say which, in a new field of its reply.
+So that, like undoing `6637f75`, would let a client that resends count twice after two stalls, which is worse than an error.
 
 **Cost.** A pipeline whose second stall meets a marked command can outlast a client's 3 s, as at `54dfc73`.
 

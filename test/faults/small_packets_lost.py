@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The path to one of nine machines silently drops packets of over 1,200 bytes. Handshakes, pings and the clients' small writes pass,
-but no copy of a shard does, since each has a value of 20 kB. After a while another machine dies.
+but no copy of a shard does, since each has a value of 20 kB. After a while another machine dies. Several clusters are tried.
 
 Right: every shard gets back to healthy with its standby. The machine may be used or passed over.
 Control: the path drops everything, so the machine is simply dead.
@@ -10,7 +10,7 @@ import sys
 sys.dont_write_bytecode = True
 from jumbo import *
 
-SHARDS, MACHINES, PATIENCE = 12, 9, 60
+SHARDS, MACHINES, PATIENCE, CLUSTERS = 12, 9, 60, 5
 
 
 def story():
@@ -36,4 +36,4 @@ def story():
         return "every shard is healthy with its standby"
 
 
-check(story, private=True)
+check(lambda: [story() for _ in range(CLUSTERS)][-1], private=True)

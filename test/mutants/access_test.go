@@ -13,7 +13,7 @@ func TestAccessMutants(t *testing.T) {
 		"a script goes without its rights": {catcher{gateway, "^TestRightsHoldInScripts$", "secret"},
 			edit{"redis/conn/scripts.go", "s.confine(user.Rights, sha, eval[1])", "eval[1][:]"}},
 		"a queued script keeps rights that were taken away": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
-			edit{"redis/command/confine.go", "r.Confine(args[at]", "earlier.Confine(args[at]"}},
+			edit{"redis/command/confine.go", "r.Confine(sent[at]", "earlier.Confine(sent[at]"}},
 		"nothing tells a subscriber of new rights": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
 			edit{"redis/conn/login.go", "[0]), args) != nil", "[0]), args) != nil && false"}},
 		"users share their tokens": {catcher{gateway, "^TestEachUserHasItsOwnTokens$", "want 2"},

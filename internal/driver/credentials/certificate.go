@@ -1,9 +1,14 @@
 package credentials
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +44,7 @@ func (c *Certificate) Reload() error {
 	if c == nil {
 		return nil
 	}
-	pair, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
+	pair, err := c.read()
 	if err != nil {
 		return fmt.Errorf("load the TLS certificate %s: %w", c.certFile, err)
 	}
@@ -48,6 +53,26 @@ func (c *Certificate) Reload() error {
 		c.warn(&pair, trouble)
 	}
 	return nil
+}
+
+func (c *Certificate) read() (tls.Certificate, error) {
+	chain, chainErr := os.ReadFile(c.certFile)
+	key, keyErr := os.ReadFile(c.keyFile)
+	if err := cmp.Or(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	} else if c.current.Load() != nil && isCutShort(chain) { // at the start there is no better one
+		return tls.Certificate{}, errors.New("the file ends within a PEM block")
+	}
+	return tls.X509KeyPair(chain, key)
+}
+
+// isCutShort reports whether a file ends in part of a PEM block, which crypto/tls would pass over.
+func isCutShort(rest []byte) bool {
+	for block := new(pem.Block); block != nil; {
+		block, rest = pem.Decode(rest)
+	}
+	begin, rest := []byte("-----BEGIN"), bytes.TrimSpace(rest)
+	return bytes.Contains(rest, begin) || (len(rest) > 0 && bytes.HasPrefix(begin, rest))
 }
 
 // dateTrouble is no reason to refuse a certificate, since clients may not check its dates.

@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"log/slog"
 	"math/big"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -57,4 +58,24 @@ func TestExpiryIsLoggedButNotAtEveryHandshake(t *testing.T) {
 			t.Errorf("a reload logged %q: %v", log.String(), err)
 		}
 	})
+}
+
+func TestAChainThatIsCutShortLeavesTheLastCertificate(t *testing.T) {
+	path := writeCertificate(t, time.Now().AddDate(1, 0, 0))
+	c, err := LoadCertificate(path, path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf, _ := os.ReadFile(path)
+	issuer := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.current.Load().Leaf.Raw}))
+	write(t, path, string(leaf)+issuer+"\n# renewed\n")
+	if err := c.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	for cut := 1; cut < len(issuer)-1; cut++ {
+		write(t, path, string(leaf)+issuer[:cut])
+		if err := c.Reload(); err == nil || len(c.current.Load().Certificate) != 2 {
+			t.Fatalf("a chain that ends in %q was taken: %v", issuer[:cut], err)
+		}
+	}
 }

@@ -205,3 +205,28 @@ func TestAChangeOfRightsReachesEachCallOfAQueuedScript(t *testing.T) {
 		o.talk(lost, "exec", "-EXECABORT")
 	})
 }
+
+func TestAQueuedScriptIsRecheckedAsItWasSent(t *testing.T) {
+	const source, all = "return(1)", "on >p ~shop:* +@all "
+	sha := script.SHA([]byte(source))
+	for _, c := range []struct{ command, before, after, want string }{
+		{"evalsha " + sha, "-eval", "-eval", "*[1]"},
+		{"evalsha " + sha, "-eval -evalsha +evalsha|" + sha, "-eval -evalsha +evalsha|" + sha, "*[1]"},
+		{"evalsha_ro " + sha, "-eval_ro", "-eval_ro", "*[1]"},
+		{"once token px 1000 evalsha " + sha, "-eval", "-eval", "*[1]"},
+		{"eval " + source, "-evalsha", "-evalsha", "*[1]"},
+		{"evalsha " + sha, "", "-evalsha", "-EXECABORT"},
+		{"once token px 1000 evalsha " + sha, "", "-evalsha", "-EXECABORT"},
+		{"eval " + source, "", "-eval", "-EXECABORT"},
+	} {
+		t.Run(c.command+c.after, func(t *testing.T) {
+			inOffice(t, commandtest.NewCluster(1), func(o *office) {
+				o.give(all + c.before)
+				o.talk(o.dial(), "script load "+source, "$"+sha)
+				p := o.talk(o.shop(), "multi", "+OK", c.command+" 1 shop:a", "+QUEUED")
+				o.give(all + c.after)
+				o.talk(p, "exec", c.want)
+			})
+		})
+	}
+}

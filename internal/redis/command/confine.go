@@ -35,14 +35,20 @@ func (r *Rights) Confine(source []byte) []byte {
 }
 
 // Recheck is Check for a transaction's commands, which earlier rights allowed. It encodes them anew, as these would have queued them, and returns the first denial.
-func (r *Rights) Recheck(earlier *Rights, commands [][]byte, format cluster.Format) (anew Sources, denial *Denial) {
+// SHAs has the word of each that was sent as an EVALSHA, by its place.
+func (r *Rights) Recheck(earlier *Rights, commands [][]byte, shas map[int]string, format cluster.Format) (anew Sources, denial *Denial) {
 	var queued Sources
 	for i, encoded := range commands {
 		args, _, _ := queued.read(encoded, nil)
+		sent := slices.Clone(args)
 		if at := sourceAt(args); at > 0 {
-			args[at] = r.Confine(args[at][len(earlier.header):])
+			sent[at] = args[at][len(earlier.header):]
+			args[at] = r.Confine(sent[at])
+			if sha, ok := shas[i]; ok {
+				sent[at-1], sent[at] = slices.Concat([]byte("evalsha"), args[at-1][len("eval"):]), []byte(sha)
+			}
 		}
-		commands[i], denial = anew.Encode(args, format), cmp.Or(denial, r.Check(Lookup(args[0]), args))
+		commands[i], denial = anew.Encode(args, format), cmp.Or(denial, r.Check(Lookup(sent[0]), sent))
 	}
 	return anew, denial
 }

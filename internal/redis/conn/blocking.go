@@ -41,6 +41,10 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 	}
 	b := &blocker{session: c, spec: spec, args: args, block: block, deadline: Never}
 	c.await(c.pipe.settled, func() {
+		if denied := c.permit(spec, args); denied != nil {
+			c.conclude(args, nil, denied)
+			return
+		}
 		if b.since = c.pipe.shared.Mono(); block.Timeout > 0 {
 			b.deadline = b.since + block.Timeout
 		}

@@ -27,7 +27,7 @@ func (c *session) work(o op, run func(Caller, time.Duration) ([]byte, error), th
 	j := &job{run: run}
 	o.job, o.ordered = j, true
 	c.count()
-	c.await(c.pipe.settled, func() { c.enqueue(o, func() { then(j.reply, j.err) }) })
+	c.awaitWithRight(&o, c.pipe.settled, func() { c.enqueue(o, func() { then(j.reply, j.err) }) })
 }
 
 // answerBy is for a handler whose reply a job works out.

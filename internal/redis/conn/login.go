@@ -17,6 +17,7 @@ const guessPause = 100 * time.Millisecond
 const (
 	errNoAuth    resp.Error = "NOAUTH Authentication required."
 	errRevoked   resp.Error = "NOAUTH The password of this connection has been removed."
+	errOutlasted resp.Error = notApplied + "the rights of this user changed while the command waited"
 	errWrongPass resp.Error = "WRONGPASS invalid username-password pair or user is disabled."
 )
 
@@ -77,7 +78,7 @@ func (c *session) become(user *acl.User, password acl.Digest, among *acl.Users) 
 	c.known.Store(true)
 	if len(c.tx.commands) > 0 {
 		var denial *command.Denial
-		if c.tx.sources, denial = user.Recheck(earlier.Rights, c.tx.commands, c.shared.Backend.Format()); denial != nil && !c.tx.doomed {
+		if c.tx.sources, denial = user.Recheck(earlier.Rights, c.tx.commands, c.tx.shas, c.shared.Backend.Format()); denial != nil && !c.tx.doomed {
 			c.tx.doomed = true
 			c.pipe.logDenial(denial, "multi")
 		}
@@ -97,7 +98,7 @@ func (c *session) revoked() bool {
 	user := users.LogIn(l.user.Name, l.password)
 	if user != nil {
 		for o := range c.pipe.ops.Iter() {
-			o.forbidden = o.forbidden || (user.Header() != l.user.Header() && !o.answered() && !o.isAllowedBy(user.Rights))
+			o.forbidden = o.forbidden || (!o.answered() && o.losesRight(l.user, user))
 		}
 		c.become(user, l.password, users)
 	} else if l.revokedAt == 0 {
@@ -106,21 +107,40 @@ func (c *session) revoked() bool {
 	return user == nil
 }
 
-// isAllowedBy reports whether other rights are sure to allow an op. A script carries the old ones, and a job has no words to check.
-func (o *op) isAllowedBy(r *command.Rights) bool {
+// losesRight reports whether a user's new rights may not allow an op. A script carries the old ones, and a job has no words to check.
+func (o *op) losesRight(earlier, user *acl.User) bool {
+	switch {
+	case user == earlier:
+		return false
+	case o.job != nil:
+		return user.Rights.String() != earlier.Rights.String()
+	case user.Header() == earlier.Header():
+		return false
+	}
 	body := o.body
 	if o.insured {
 		body = command.WithoutToken(body)
 	}
-	return o.job == nil && !slices.ContainsFunc(command.Unpack(body).Commands, func(args command.Args) bool {
+	return slices.ContainsFunc(command.Unpack(body).Commands, func(args command.Args) bool {
 		spec := command.Lookup(args[0])
-		return spec == nil || spec.Has(command.Script|command.Wraps) || r.Check(spec, args) != nil
+		return spec == nil || spec.Has(command.Script|command.Wraps) || user.Check(spec, args) != nil
 	})
 }
 
 // waitsWithoutRight reports whether a connection that waits for a shard must be closed, since its commands may no longer run.
 func (c *session) waitsWithoutRight() bool {
 	return c.revoked() || c.pipe.ops.Index(func(o *op) bool { return o.forbidden }) >= 0
+}
+
+// awaitWithRight puts off an op of the command in hand, which revoked does not see. It is refused if it loses its right meanwhile.
+func (c *session) awaitWithRight(o *op, ready func() bool, then func()) {
+	earlier := c.login.user
+	c.await(ready, func() {
+		if c.revoked() || o.losesRight(earlier, c.login.user) {
+			o.refusal = errOutlasted
+		}
+		then()
+	})
 }
 
 // permit says why the connection may not run a command now.

@@ -50,6 +50,7 @@ func (c *session) routeScript(args, eval command.Args) error {
 	bySHA := strings.HasPrefix(spec.Name, "evalsha")
 	var sha string
 	route := func(source []byte) error {
+		word := eval[1]
 		if source != nil {
 			eval[0], eval[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
 		}
@@ -58,7 +59,11 @@ func (c *session) routeScript(args, eval command.Args) error {
 		} else if source != nil || !bySHA {
 			eval[1] = s.confine(user.Rights, sha, eval[1])
 		}
-		return c.route(command.Lookup(args[0]), args)
+		err := c.route(command.Lookup(args[0]), args)
+		if err == nil && source != nil && c.tx.open {
+			c.tx.noteSHA(word)
+		}
+		return err
 	}
 	if !bySHA {
 		// Clients that fall back on EVAL do so for each gateway, so it need not be shared.

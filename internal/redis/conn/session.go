@@ -135,7 +135,7 @@ func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
 	if o.write && !o.patient && c.pipe.company == 1 && !c.reader.Midway() {
 		c.pausedUntil = began + c.shared.WriteHold
 	}
-	c.await(func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {
+	c.awaitWithRight(&o, func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {
 		if !lifted() {
 			o.refusal = errFenced
 		}

@@ -26,6 +26,8 @@ type transaction struct {
 	tokens   []byte
 	commands [][]byte
 	sources  command.Sources
+	// shas has the word of each EVALSHA that is queued as an EVAL, by its place.
+	shas map[int]string
 	// selects is the last SELECT among the commands, if any.
 	selects *command.DB
 
@@ -93,6 +95,14 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 	c.tx.commands, c.tx.write = append(c.tx.commands, encoded), c.tx.write || spec.Has(command.Write)
 	c.reply(queuedReply)
 	return nil
+}
+
+// noteSHA is for the command that was queued last.
+func (t *transaction) noteSHA(word []byte) {
+	if t.shas == nil {
+		t.shas = map[int]string{}
+	}
+	t.shas[len(t.commands)-1] = string(word)
 }
 
 func (c *session) exec(command.Args) ([]byte, error) {
