@@ -15,6 +15,8 @@ Nothing stored leads to such a field, and existing hashes would lack a new index
 **What else was tried.** See [large-ranges.md](../large-ranges.md#expired-fields). On paper, keeping lasting fields in the order of expiry, at a time that means never.
 The first `HEXPIRE` on a large plain hash would have to rewrite all of it, and an earlier release's `export` would take that time for a real one.
 An index that is built bit by bit, once most fields have a lifetime, would work. It is a new kind of row for the sweep, copies and backups, and was not built.
+Naming up to eight lasting fields in the hash's own row was built, and passed the open test: `HGETALL` touched 4 rows. But with nine it touched 36,646, and 28,122 if the one lasting field was there before the first lifetime, which is the usual case.
+So it fitted the test and not the bug, and was not kept.
 
 A model-made comparison sent 400,000 random hash commands to real nodes and to Valkey 9.1, while fields expired every 400 ms. Only `HLEN` differed: Valkey counts an expired field until it has reclaimed it.
 With the length of Valkey's `HKEYS` in that place, 345,000 of those commands had no difference.

@@ -10,7 +10,9 @@
 
 **What is left.** No rule can serve a driver that is not known. A client that ignores the error and goes on to `MULTI` sends the same bytes, after any pause, as the pool's next caller. The first must be refused, or it commits unguarded. So the second is too.
 
-**What else was tried.** Nothing was built. Closing the connection would clear a pool, but ioredis reconnects and runs the transaction without its `WATCH`.
+**What else was tried.** A failed `WATCH` that answers `OK`, and leaves its error to `EXEC`, was built. Every library then knows that it is watching, and ends that itself, and the next transaction commits.
+It was not kept, since it harms every transaction that meets an outage. In one of 15 s the `GET` behind the `WATCH` waited for all of it, as lone reads do, and `EXEC` failed all the same. Today the `WATCH` fails within its hold.
+It also breaks the manual's word that a failed `WATCH` gets `NOTAPPLIED`, on which retries are built, and still fails the next caller if the first leaves without `UNWATCH`. Closing the connection would clear a pool, but ioredis reconnects and runs the transaction without its `WATCH`.
 
 **Cost.** One transaction fails cleanly for each such connection.
 

@@ -15,9 +15,9 @@ Of the rest, more time out with a lock taken than commit. And a gateway remember
 | An attempt leaves the queue once it has under six typical rounds left | 476 | 173 | 57 |
 | Or at half of its hold | 450 | 76 | 19 |
 | A crowd is remembered for 30 s | 499 | 149 | 67 |
-| The first and the last together | 498 | 179 | 66 |
+| Six rounds and 30 s together | 498 | 179 | 66 |
 
-The last row has at most a fifth more. With 32 gateways and 40 ms it has a third fewer, 31 against 47. So none was kept.
+The last row has up to about a fifth more. With 32 gateways and 40 ms it has a third fewer, 31 against 47. So none was kept.
 
 **Left to try.** Only fewer turns can help: gateways could hand a hot key's orders to one of them, or the shard could put several gateways' tries in one entry. Either is a new protocol.
 
