@@ -12,4 +12,4 @@
 
 **Cost.** Without the header, a `Preempt` that gives over 30 s is due early. A notice that is shorter than its kind's longest is still late by up to the difference, if the clocks are behind.
 
-**Test.** `TestANoticeWithNoDateHeaderIsNoLongerThanTheCloudGives` and `TestADistantDateIsAHintWhereATimeDaemonRuns`.
+**Test.** `TestANoticeWithNoDateHeaderIsNoLongerThanTheCloudGives` and `TestADistantDateIsAHintWhereATimeDaemonRuns`. `TestOpenBugAShortNoticeWithNoDateHeaderIsHeededLate` shows what is left.

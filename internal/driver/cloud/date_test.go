@@ -36,6 +36,13 @@ func TestANoticeWithNoDateHeaderIsNoLongerThanTheCloudGives(t *testing.T) {
 	}
 }
 
+// The machine's clock is an hour behind, and the cloud gives 20 s.
+func TestOpenBugAShortNoticeWithNoDateHeaderIsHeededLate(t *testing.T) {
+	if got := noticeFrom(t, AWS, time.Now().Add(time.Hour+20*time.Second).UTC(), func() []string { return nil }); got.Left > 20*time.Second {
+		t.Skipf("expected to fail: it counts on %v (journal/bugs/notice-without-a-date-header.md)", got.Left)
+	}
+}
+
 // noticeFrom returns the first of a service that names a deadline, and sends some Date header.
 func noticeFrom(t *testing.T, provider func(string) Provider, deadline time.Time, date func() []string) node.Notice {
 	m := &mock{header: "Metadata", value: "true", items: map[string]string{
