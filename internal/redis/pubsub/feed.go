@@ -203,7 +203,8 @@ func (f *feed) callAt(tag uint64, call router.Call, take func(reply []byte) bool
 }
 
 func (f *feed) read() {
-	f.busy, f.wrote, f.calls, f.calledAt = true, false, f.calls+1, f.hub.options.Mono()
+	f.busy, f.wrote = true, false
+	f.beginCall()
 	f.call(router.Call{Body: f.HearBody()}, func(reply []byte) bool {
 		news, err := command.ReadNews(reply)
 		if err == nil {
@@ -226,7 +227,7 @@ func (f *feed) write() {
 	}
 	stays, saved, began := len(f.topics) > 0, false, f.hub.options.Mono()
 	f.busy, f.wrote, f.known, f.changed = true, true, f.known && stays, fifo.Drop(f.changed, len(topics))
-	if f.calls, f.calledAt = f.calls+1, began; !f.known {
+	if f.beginCall(); !f.known {
 		f.Serial = 0
 	}
 	f.call(router.Call{Write: true, Body: f.ListenBody(interests, stays)}, func(reply []byte) bool {

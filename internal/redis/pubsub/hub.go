@@ -89,6 +89,9 @@ func (h *Hub) feedAt(exchange uint64) *feed {
 	f := h.feeds[exchange]
 	if f == nil {
 		f = &feed{hub: h, Tuning: command.Tuning{Exchange: exchange, Listener: command.ListenerOf(h.options.Session)}, topics: map[command.Topic]*topic{}}
+		if at := slices.Index(plainExchanges, exchange); at >= 0 {
+			f.bit = 1 << at
+		}
 		h.feeds[exchange] = f
 	}
 	return f

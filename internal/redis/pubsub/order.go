@@ -2,6 +2,7 @@ package pubsub
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,8 +20,13 @@ const mostPublishers = 1 << 14
 // lookEvery is how often, at most, overdue feeds are looked for.
 const lookEvery = time.Second
 
+// plainExchanges has one for each bit of a word.
+var plainExchanges = command.Topic{Kind: command.Pattern}.Exchanges()
+
 // sorter is a Hub's part in that.
 type sorter struct {
+	// lastCall is the number of the last read or write of any feed.
+	lastCall uint64
 	// heardUpTo has, for a publisher, a number up to which none of its messages is still to come.
 	heardUpTo map[uint64]uint64
 	// heldOf has each publisher's held messages, in order.
@@ -39,7 +45,9 @@ type sorter struct {
 // sorting is a feed's part.
 type sorting struct {
 	held []*held
-	// calls counts its reads and writes. CaughtUp is the last that left nothing to hear, and needed the last that is awaited.
+	// bit is its exchange's among plainExchanges, or zero.
+	bit uint64
+	// calls is the number of its last read or write. CaughtUp is the last that left nothing to hear, and needed is no later than the last that is awaited.
 	calls, caughtUp, needed uint64
 	// calledAt and caughtUpAt are when the first two of those began.
 	calledAt, caughtUpAt time.Duration
@@ -62,7 +70,9 @@ type held struct {
 // wait is for some calls, since a time of the sorter's clock.
 type wait struct {
 	awaited []reading
-	since   time.Duration
+	// plain stands for more of them, at some plainExchanges and all with one number. A list would take ten times what a small message does.
+	plain, plainCall uint64
+	since            time.Duration
 	// partial means that an earlier message may be at an exchange which is not awaited.
 	partial bool
 }
@@ -75,17 +85,48 @@ type reading struct {
 
 func (r reading) done() bool { return r.caughtUp >= r.call || r.hub.feeds[r.Exchange] != r.feed }
 
+// firstPlain returns the feed of the lowest of some bits, or nil.
+func (h *Hub) firstPlain(plain uint64) *feed {
+	return h.feeds[plainExchanges[bits.TrailingZeros64(plain)]]
+}
+
 // over reports whether each call is done, or has been given up on.
-func (w *wait) over(clock time.Duration) bool {
-	for ; len(w.awaited) > 0; w.awaited = w.awaited[1:] {
-		if r := w.awaited[0]; !r.done() {
-			if !r.lagging && clock-w.since < command.OrderPatience {
-				return false
-			}
-			r.lagging, w.partial = true, true
+func (w *wait) over(h *Hub) bool {
+	for ; w.plain != 0; w.plain &= w.plain - 1 {
+		if f := h.firstPlain(w.plain); f != nil && !w.passes(reading{f, w.plainCall}) {
+			return false
 		}
 	}
+	for len(w.awaited) > 0 && w.passes(w.awaited[0]) {
+		w.awaited = w.awaited[1:]
+	}
+	return len(w.awaited) == 0
+}
+
+func (w *wait) passes(r reading) bool {
+	if r.done() {
+		return true
+	} else if !r.lagging && r.hub.clock-w.since < command.OrderPatience {
+		return false
+	}
+	r.lagging, w.partial = true, true
 	return true
+}
+
+// concerns reports whether a subscriber listens at a feed that has just been awaited.
+func (w *wait) concerns(s *Subscriber) bool {
+	for plain := w.plain; plain != 0; plain &= plain - 1 {
+		if s.listensAt(s.hub.firstPlain(plain)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(w.awaited, func(r reading) bool { return s.listensAt(r.feed) })
+}
+
+// beginCall numbers a read or write.
+func (f *feed) beginCall() {
+	f.hub.lastCall++
+	f.calls, f.calledAt = f.hub.lastCall, f.hub.options.Mono()
 }
 
 // readAnew has a feed make a call that has yet to begin.
@@ -93,12 +134,12 @@ func (f *feed) readAnew() reading {
 	if f.needed <= f.calls {
 		f.needed, f.hub.prompted = f.calls+1, append(f.hub.prompted, f)
 	}
-	return reading{f, f.needed}
+	return reading{f, f.hub.lastCall + 1}
 }
 
 // findOverdue comes before any messages are sorted.
 func (h *Hub) findOverdue() {
-	now, none := h.options.Mono(), h.overdue.over(h.clock)
+	now, none := h.options.Mono(), h.overdue.over(h)
 	if now < h.lookAt {
 		return
 	}
@@ -135,13 +176,13 @@ func (f *feed) sort(turn command.Turn, letters []Letter) {
 			m.await(other, letters)
 		}
 	}
-	if len(m.awaited) == 0 {
+	if len(m.awaited) == 0 && m.plain == 0 {
 		h.noteHeard(&m)
 	}
 	for _, l := range letters {
 		s := l.to.subscriber
 		behind := anyOverdue && s.spell == h.spell && len(s.members) > 1
-		if m.behindOverdue = m.behindOverdue || behind; s.all[l.to.subscription] && (behind || len(s.held) > 0 || slices.ContainsFunc(m.awaited, func(r reading) bool { return s.listensAt(r.feed) })) {
+		if m.behindOverdue = m.behindOverdue || behind; s.all[l.to.subscription] && (behind || len(s.held) > 0 || m.concerns(s)) {
 			s.held[l], m.letters = true, append(m.letters, l)
 		} else {
 			s.fileIfWanted(l)
@@ -161,7 +202,11 @@ func (m *held) await(f *feed, letters []Letter) {
 		m.partial = true
 		return
 	}
-	m.awaited = append(m.awaited, f.readAnew())
+	if r := f.readAnew(); f.bit != 0 {
+		m.plain, m.plainCall = m.plain|f.bit, r.call
+	} else {
+		m.awaited = append(m.awaited, r)
+	}
 }
 
 func (f *feed) hold(m held) {
@@ -199,7 +244,7 @@ func (h *Hub) passOn() {
 			}
 		}
 	}
-	if h.holding = slices.DeleteFunc(h.holding, func(f *feed) bool { return len(f.held) == 0 }); (len(h.holding) > 0 || !h.overdue.over(h.clock)) && !h.ticking {
+	if h.holding = slices.DeleteFunc(h.holding, func(f *feed) bool { return len(f.held) == 0 }); (len(h.holding) > 0 || !h.overdue.over(h)) && !h.ticking {
 		h.ticking = true
 		h.later(rest, func() {
 			h.ticking, h.clock = false, h.clock+rest
@@ -213,9 +258,9 @@ func (h *Hub) isDue(m *held) bool {
 	if m.number == 0 {
 		return true
 	} else if h.heardUpTo[m.publisher] >= m.number-1 {
-		m.awaited, m.partial, m.behindOverdue = nil, false, false
+		m.awaited, m.plain, m.partial, m.behindOverdue = nil, 0, false, false
 	}
-	if !m.over(h.clock) || (m.behindOverdue && !h.overdue.over(h.clock)) {
+	if !m.over(h) || (m.behindOverdue && !h.overdue.over(h)) {
 		return false
 	}
 	m.behindOverdue = false
