@@ -14,6 +14,6 @@ For the third, the shard's configuration names every member that was dropped in 
 **Cost.** While such a machine is named, three voters are doomed and no survivor takes the log, writes are refused. That now also holds if it was dropped when only one member had notice. A withdrawn wave may cost one more configuration.
 
 **During an upgrade.** The list needs format 7. At first each replica remembered what it had seen until then, and `TestADroppedSurvivorIsMissedDuringAnUpgrade` lost about 100 entries once they had restarted.
-Below format 7 every silent or ailing machine that would outlast the wave now counts, member or not, which refuses more writes. A leader of release 0.8 still has all three bugs, which no later release can mend (`test/faults/old_leader_loses_writes.py`, which is expected to fail).
+Below format 7 every silent or ailing machine that would outlast the wave now counts, member or not, which refuses more writes. A leader of release 0.8 still has all three bugs, which [upgraded nodes can mend only in part](old-leader-loses-writes.md).
 
 **Test.** `TestNoWriteRestsOnSurvivorsThatAreDoomedThemselves`, `TestNoWriteIsSavedWhileTheSurvivorsDiskStalls` and `TestADroppedSurvivorIsMissedForTheWholeWave`, each with a planted bug.

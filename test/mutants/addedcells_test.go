@@ -74,6 +74,8 @@ func TestGrowthMutants(t *testing.T) {
 			edit{"core/replica/serve/shard.go", "return s.front.scales.Of(s.origin).Awaited", "return false"}},
 		"only the atlas tells that a source may be of another cell": {simulated("TestMachinesThatMissACallForHelpFetchItsShards", "a shard was"),
 			edit{"core/node/node.go", "n.guests.ask(h.From, c.Sources...)", "if n.cells.grown() {\nn.guests.ask(h.From, c.Sources...)\n}"}},
+		"a new planner forgets that the times differ": {simulated("TestNewPlannersKnowThatTheTimesDiffer", "the times agree"),
+			edit{"core/node/atlas.go", "links[row.Cell].apart = apartAfter", "links[row.Cell].apart = 0"}},
 		"a shutdown leaves no stop record in a small cell": {simulated("TestACellReturnsFromAShutdownAndAReboot", "stays down"),
 			edit{"core/node/stopwitnesses.go", "return s.shutdownWitnesses()", "return s.fellowWitnesses()"}},
 		"a shutdown of five gives up the marks": {simulated("TestAShutdownOfFiveIsNoWorseThanACrash", "stays down"),

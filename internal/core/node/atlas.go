@@ -89,7 +89,7 @@ func (c *cells) exchange(p *planner.Planner, plannerID cluster.NodeID) {
 		c.links = nil
 		c.askPlanner(plannerID)
 	case c.links == nil:
-		c.links, c.next = make([]link, len(c.atlas)), c.now.Mono+atlasInterval
+		c.links, c.next = c.inheritLinks(), c.now.Mono+atlasInterval
 	default:
 		c.meetStrangers()
 		c.seekLoneTwin()
@@ -98,6 +98,17 @@ func (c *cells) exchange(p *planner.Planner, plannerID cluster.NodeID) {
 		c.seekTies()
 		c.rescale()
 	}
+}
+
+// inheritLinks returns those of a new planner. If the last one found some cell's time to differ, each counts as such until it has answered.
+func (c *cells) inheritLinks() []link {
+	links, own := make([]link, len(c.atlas)), c.Self().Cell
+	for _, row := range c.atlas {
+		if row.Cell != own && c.atlas[own].Apart {
+			links[row.Cell].apart = apartAfter
+		}
+	}
+	return links
 }
 
 // askPlanner starts an exchange with the planner. When most of a cell dies at once,

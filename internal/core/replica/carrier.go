@@ -114,6 +114,7 @@ func (c *carriage) hear(r *Replica, m *wire.ShardMessage) {
 		c.begin(r)
 	case (m.Kind == wire.Append || m.Kind == wire.Heartbeat) && m.Term >= r.Term():
 		c.heard = r.now()
+		restrainSender(r, m)
 	default:
 		c.noteLeaderless(r, m)
 	}

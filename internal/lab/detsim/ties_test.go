@@ -70,6 +70,22 @@ func TestMachinesThatMissACallForHelpFetchItsShards(t *testing.T) {
 	})
 }
 
+// A cell may be added once no row says that the times differ, and the one that trails would then leap.
+func TestNewPlannersKnowThatTheTimesDiffer(t *testing.T) {
+	inFoundedCells(t, 6, func(s *stage) {
+		s.partTimes(0, time.Minute)
+		s.watchControl(func(_, _ *host, c wire.Control) {
+			if news, ok := c.(*wire.AtlasNews); ok && slices.ContainsFunc(news.Rows, func(row cluster.CellSummary) bool { return !row.Apart }) {
+				s.failInside("a row says that the times agree", "%+v", news.Rows)
+			}
+		})
+		for cell := range cluster.CellID(2) {
+			s.crash(s.plannerOf(cell))
+		}
+		s.pass(20 * time.Second)
+	})
+}
+
 func TestWritesApplyOnceWhileTheRunningTimeLeaps(t *testing.T) {
 	inFoundedCells(t, 6, func(s *stage) {
 		s.partTimes(0, time.Minute)

@@ -1,0 +1,19 @@
+# A leader of release 0.8 loses the writes of a wave (open in part)
+
+**Found by** a model, by playing [the bugs of that release](survivors-written-off.md) during an upgrade.
+
+**How it showed.** Five machines of 0.8 had notices 4 s apart, and an upgraded one joined on a thin link. In four runs of six, 36 to 291 confirmed writes were lost, and in two of those a whole shard.
+
+**Cause.** That leader takes a doomed voter with a later deadline for a survivor. Its writers outrun the new copy, and fill its link.
+
+**Fix.** 0.8 takes no writes while it is told that its shard is being salvaged, and no member that stays has caught up. An upgraded node with a new copy now tells it so, in the leader's last minute (`replica/oldleader.go`).
+The copy then ends, votes and takes the lead. In 13 runs of 13 no write was lost, and in the 12 whose output was read no shard needed `recover`.
+
+**What else was tried.** Telling it only in the last 15 s, to spare the writes of most copies, lost 1 to 29 writes in 3 runs of 13.
+Upgraded nodes cannot take the lead sooner, since they do not vote yet. Where one does, 0.8 already hands over to it.
+
+**Cost.** During an upgrade, a shard whose every copy has notice refuses writes for as long as its first new copy takes.
+
+**What is left.** A node that is down can say nothing, and neither can a fleet that has no upgraded one. Writes of the second before a copy falls behind are confirmed too. No change to this release can reach those.
+
+**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with two planted bugs, and `test/faults/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` shows what is left.
