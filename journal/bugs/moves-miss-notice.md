@@ -14,7 +14,8 @@ In the model, with a pace of 4 MiB a second, the worst of 24 cases went from 0.0
 Letting a repair that is far behind [bear jitter](rescue-crawls-through-jitter.md), as a rescue does, held in seven runs of eight. That is no gain, so it was left out.
 
 **What is left.** The copies that are still slow come from machines that stay and lead busy shards. A receiver prefers them for being in its zone, and keeps to them, while doomed replicas with idle links could send the shard in 2 to 7 s.
-The next thing to try is to prefer those under large writes, or to leave a source that crawls.
+With every repair preferring a doomed source the check held in six runs of six, against four of six beside them, at a load of about 100. That was not kept: so few runs prove little, and every plain wave would send more between zones.
+A receiver has no sign yet of the large writes that would justify it.
 
 **Cost.** A late repair may overshoot a shared link for a few rounds. Its effect on p99 was not measured. A repair still yields to traffic that leaves almost no rest.
 

@@ -39,6 +39,7 @@ So real links must be several times wider than the simulation's, and the gain th
 **Their cost.** Where leaders would only just have finished, some shards may now refuse writes early, or need `recover`. On a slow link an order is kept for up to 9 s longer.
 
 **What is left.** With leaders, 6 of 400 shards are lost at 25 kB/s and 27 at 20. Their own messages are not paced. The simulation's links do not carry the snapshots.
+A fourth try had leaders refuse new members once their node was late. At 15, 20 and 25 kB/s that lost 70, 31 and 23 shards, against 66, 38 and 32 on the same later source. It was not kept.
 A model tester took a whole cell of 36 machines, with 5,000 shards in the cluster, on 16 shared cores, before these two fixes. Nothing was lost.
 
 **Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, four planted bugs, the check, and `TestOpenBugMovesCrowdOutTheSalvageOnTheThinnestLinks`.

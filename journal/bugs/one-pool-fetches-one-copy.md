@@ -28,6 +28,9 @@ That was not built.
 
 With this patch and [that for parking](parked-then-one-fault.patch), the simulation's package passes, and so do 300 seeds from 7320000.
 
+Played again later, the simulation's parts saved the shard if the node was down for up to 5 s, and not for 8. So they would cover a crash of the process, and no reboot.
+The rest was not built. It would put a second file on the path of every last copy, where a disk may have room for only one.
+
 Still to do:
 
 - The server sets no `KeepDir`, and the real fetcher has no `Kept`. So real nodes gain nothing yet, and the simulation's part alone would only hide the bug.

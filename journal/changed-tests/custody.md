@@ -15,7 +15,10 @@ Four old bugs were planted again, to see whether those general checks catch them
 
 | Bug | Caught by |
 |---|---|
-| A handover has a fixed pace | The bound, in one run of its story with 1,000 shards, which passed without the plant. The committed story has 400, and its own check |
-| A small or hinted cell takes nothing | The bound, in 2 and 7 of the 24 `TestSiegesAcrossCells` |
-| The one voter that reaches a machine with room is removed | `checkDisposal` in one story. Three more failed only their own check |
+| A handover has a fixed pace | The bound, in one run of its story with 1,000 shards, which passed without the plant. That story and its plant are now kept (`TestBoundMutants`) |
+| A small or hinted cell takes nothing | The bound, in 2 and 7 of the 24 `TestSiegesAcrossCells`, and later in 4 and 5. The hinted one is in `TestBoundMutants` |
+| The one voter that reaches a machine with room is removed | `checkDisposal` in one story. Three more failed only their own check. Planted again later, the removal was caught by no general check, since the bound knows of no cut links. `checkDisposal` still catches a last copy that is deleted |
 | A member that missed a split drops the upper half | `checkDisposal`, in a plant that CI runs |
+
+When the open test of that last bug became `TestAMemberThatMissedASplitKeepsTheUpperHalf`, it stopped asking whether the recovery's plan calls a shard lost. It asks again, and so do the stories beside it.
+No other check of `missedsplit_test.go` has gone since release 0.8.

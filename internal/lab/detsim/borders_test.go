@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -110,6 +111,24 @@ func TestADoomedCellHandsOverAtThePaceOfTheLinks(t *testing.T) {
 		s.takeWithNotice(shortNotice, w.inCell(0)...)
 		w.pass(8 * time.Second)
 		s.mustHaveLeft()
+	})
+}
+
+// The same with more shards, and with the bound as its only judge.
+func TestADoomedCellHandsOverWithinTheBound(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	inFleet(t, 1, 6, 1, 1000, func(w *world) {
+		w.setup.onDemand, w.setup.copyTime, w.setup.checkpointBytes, w.maxEvents = 0, 20*time.Millisecond, 1<<20, math.MaxInt
+		w.foundAndSettle()
+		w.setup.profile = scripted
+		(&stage{world: w}).beginCell(t, 0, 1, 2)
+		w.watchRescues()
+		w.rescue.watching = true
+		for _, m := range w.inCell(0) {
+			w.evict(m, shortNotice, w.destroy)
+		}
+		w.pass(shortNotice + time.Second)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 // afterAMissedSplit has an anchor hold one of the child's keys for a minute, and miss the split. After the story, which
@@ -30,6 +31,9 @@ func afterAMissedSplit(t *testing.T, owner cluster.ShardID, story func(c *cradle
 			include(false)
 			c.pass(20 * time.Second)
 		})
+		if slices.ContainsFunc(c.planRecovery(0), func(r admin.Repair) bool { return r.Loss == admin.AllLost }) {
+			fail("a recovery loses a half, by its own plan", "")
+		}
 		c.recoverCells()
 		c.supplyMissingPools()
 		c.awaitHealth("after a recovery", healTime)
