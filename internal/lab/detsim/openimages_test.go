@@ -80,18 +80,45 @@ func TestOpenBugACopyOfACellMeetsItAsItStarts(t *testing.T) {
 	}, rolledBack)
 }
 
+// The two logs are mixed, which can end a node too.
 func TestOpenBugAtFormat6ACopyOfACellRollsItBack(t *testing.T) {
 	showsInSomeSeed(t, "copy-of-a-whole-cell", seeds(8), cluster.Formats{Oldest: cluster.BuildFormats.Oldest, Newest: cluster.Format6}, func(w *world) {
 		copyBesideLaterWrites(w, func(*stage, []*machine, []*machine) {})
-	}, rolledBack)
+	}, rolledBack, "panic in core/replica")
 }
 
-// The two sides meet only when a copy visits a seed, and one visit may not be enough.
-func TestOpenBugACopyOfACellStillLeadsAMinuteAfterACut(t *testing.T) {
+// The originals have all just lost power, so none of them is admitted when the two sides meet. About one seed in a hundred shows it.
+func TestOpenBugTwinsThatGiveWayTogetherCostAShardItsMajority(t *testing.T) {
 	onlyWithAllSeeds(t)
 	showsInSomeSeed(t, "copy-of-a-whole-cell", 96, cluster.Formats{}, func(w *world) {
-		afterReplacing(w, 0).copyCell(snapshot(w.running()), func(*stage, []*machine, []*machine) {})
-	}, "a former self lives on")
+		taken := snapshot(w.running())
+		afterReplacing(w, 0).copyCell(taken, func(s *stage, originals, _ []*machine) {
+			for _, m := range originals {
+				s.restartNow(m)
+			}
+		})
+		w.heal()
+		w.useEveryKey()
+		w.checkHistory()
+	}, "")
+}
+
+// The two sides meet only when a copy visits a seed.
+func TestOpenBugACopyOfACellStillLeadsAfterACutHasHealed(t *testing.T) {
+	const stillLeads = "a copy still leads"
+	showsInSomeSeed(t, "copy-of-a-whole-cell", seeds(8), cluster.Formats{}, func(w *world) {
+		leads := false
+		s := afterReplacing(w, 0)
+		s.endTraffic()
+		s.startCopies(snapshot(w.running()), func(s *stage, _, copies []*machine) {
+			s.after(5*time.Second, func() {
+				leads = slices.ContainsFunc(copies, func(m *machine) bool { return m.up() && m.twinned() && m.node.Stats().Leaders > 0 })
+			})
+		})
+		if leads {
+			fail(stillLeads, "5 s after the cut has healed")
+		}
+	}, stillLeads)
 }
 
 // Four of the true shard's six machines are down when the two sides meet.
