@@ -15,7 +15,7 @@ A revival is now listed only where a shard went on from disks alone. Before, a r
 **What else was tried.** With only that, a cell that lost power after its copy had started lost by the date. A revival now has the time of its disks' last write, which decides first.
 On paper, keeping twins out of the table of machines while their originals answer. A copy of a dead machine would still join the two sides.
 
-A copy learns of its original only when it visits a seed. It drew those visits at random, and 9 of 300 simulated runs of three stories failed. In four of the five that were read, the sides had hardly met after a minute.
+A copy learns of its original only when it visits a seed. It drew those visits at random, and 14 of 750 simulated runs of three stories failed. In four of five such failures that were read, the sides had hardly met after a minute.
 Each node now visits its seeds in turn, as often as before, and 750 runs of those stories passed. More frequent visits were not tried: they would make the second case below likelier.
 
 **What is left.** Each has an expected failure in `detsim/openimages_test.go`.
@@ -25,7 +25,7 @@ Each node now visits its seeds in turn, as often as before, and 750 runs of thos
 | At format 6 values roll back, or a node panics | No revival is listed | Release 0.8 could not read one |
 | Values roll back if the originals are off when the cut heals, and start seconds apart. 12 of 12 seeds did | Witnesses remember the copies' later writes, so the originals' disks count as old, and cannot elect. They refuse the copy's log and keep their rows, but only a leader gives a verdict, and the copy serves on | A verdict without a leader would let one returning machine delete a cluster that was restored on purpose. A halt would be right, but a planner has no report of such a member. That was not built |
 | The copy serves until the next visit | Nothing else reaches the originals | A copy that is given no original as a seed must stay apart |
-| A shard needs `recover`, in 3 of 1,250 runs. One was traced | Two originals gave way to twins that a verdict had emptied, each leaving a majority. A third's twin gave way too, but its admission was already in the log, and silenced its original | Twins decide pair by pair. For an emptied twin to give way at once could cost another shard that only it still has |
+| A shard needs `recover`, in 3 of 1,750 runs. One was traced | Two originals gave way to twins that a verdict had emptied, each leaving a majority. A third's twin gave way too, but its admission was already in the log, and silenced its original | Twins decide pair by pair. For an emptied twin to give way at once could cost another shard that only it still has |
 
 Two leads were not reproduced: errands that reach a former self, and a child that is born after its node's inquiry and votes though it was removed.
 
