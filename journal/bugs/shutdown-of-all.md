@@ -27,6 +27,6 @@ and the second has only one old disk. Nor can it refuse to park: until its own s
 At first the departed were named only if under two others still ran. A model tester imaged the last three of a shutdown in two steps, which then granted each other's claims again, and served old values (`images_of_a_shutdown_in_two_steps.py`, `TestTheLastThreeOfAShutdownNeedAnEarlierMachine`). They are now named unless four ran.
 
 **Cost.** A shard still parks on the last machine if that gets its signal only after the others have under 3 s left, and then needs that machine back.
-If the others were ended for good by `SIGTERM`, and the last four or fewer are stopped by it before they have forgotten those, their restart can need `recover` even without a reboot. A last node of release 0.7 still leaves no record.
+If the others were ended for good by `SIGTERM`, and the last four or fewer are stopped by it before they have forgotten those, their restart can need `recover` even without a reboot. A last node of release 0.7 still leaves no record (`half_upgraded_old_node_last.py`, which is expected to fail).
 
 **Test.** The story `parking_with_nowhere_to_go`, `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/shutdown_far_apart.py` and `half_upgraded_shutdown.py`. The longer wait for the stop record has no test.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Three of six nodes still run release 0.7 (PREVIOUS_SPOTKV), or with OLD=LAST_SPOTKV 0.8. All get SIGTERM, GAP (0.3) s apart, and their machines reboot.
+The last to get it is an upgraded one, or with LAST=old one of the others.
 
 Right: within 30 s every saved key can be read, with nothing from the operator.
 Control: they get SIGUSR1.
@@ -27,7 +28,7 @@ def story():
     client = fleet.gateway()
     saved = save(client, {f"k{i}": b"%d" % i for i in range(40)})
     time.sleep(6)
-    for name in reversed(releases):
+    for name in releases if os.environ.get("LAST") == "old" else reversed(releases):
         fleet.send(signal.SIGUSR1 if CONTROL else signal.SIGTERM, name)
         time.sleep(0 if CONTROL else float(os.environ.get("GAP", 0.3)))
     need(within(45, lambda: not fleet.awake()), "nodes outlived their notice")

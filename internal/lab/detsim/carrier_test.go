@@ -244,6 +244,9 @@ func TestTheLastCopiesLeaveByAVoterThatWasReplaced(t *testing.T) {
 
 func TestAReplacedVoterStaysThoughTheLeaderHearsAFullMachine(t *testing.T) {
 	inStory(t, func(t *testing.T, s *stage) {
+		if _, err := s.awaitWrite(s.shard, 0, []string{"SET", s.tagIn(s.shard), "v"}); err != nil { // an empty shard fits anywhere
+			t.Fatal(err)
+		}
 		facts := spotMachine(7)
 		facts.Capacity = 1
 		s.addMachine(facts)
