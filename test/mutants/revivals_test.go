@@ -46,7 +46,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/node/inspect.go", "binds := ask.Binding &&", "binds := false &&"}},
 		"later machines that never answer are not missed": {catcher{"core/node", "^TestAStartMissesLaterMachinesOnlyInThreePools$", "the pools xyz"},
 			edit{"core/node/hearing.go", "strangers+len(pools) < cluster.SavePools", "strangers < cluster.SavePools"}},
-		"a replica acts on any history's messages": {simulated("TestACopyOfAWholeCellGivesWayOnContact", "a former self lives on"),
+		"a replica acts on any history's messages": {catcher{"core/replica", "^TestAReplicaFollowsNoLeaderOfAnotherHistory$", "0 entries ahead it follows: true"},
 			edit{"core/replica/kinship.go", "case m.Era == k.era:", "case true:"}},
 		"the higher version of two that serve wins": {planned("TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged", "goes by version 30"),
 			edit{"core/planner/doubles.go", "return apart(p, s, r) || ", "return "}},

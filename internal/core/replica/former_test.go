@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // A child inherits the term on its parent's disk, though its own begin at the split's.
@@ -18,6 +19,22 @@ func TestALeaderListsItsRevivalOnceInAnyTerm(t *testing.T) {
 	for _, m := range w.machines {
 		if c := m.host.Replica(0).Config(); len(c.Revivals) != 1 {
 			t.Fatalf("version %d lists %d revivals", c.Version, len(c.Revivals))
+		}
+	}
+}
+
+// A copy of the cell has listed its revival in an entry at which this replica has applied another. One that did so later is only ahead.
+func TestAReplicaFollowsNoLeaderOfAnotherHistory(t *testing.T) {
+	for _, ahead := range []uint64{0, 1} {
+		n := startLoneNode(t, 1, nil, nil)
+		r := n.Replica(0)
+		config, term := r.state.Config, r.Term()
+		config.Version++
+		config.Revive(cluster.Revival{At: 1, First: true, Index: r.Applied() + ahead})
+		history := config.History()
+		n.Receive(2, &wire.ShardMessage{Kind: wire.Heartbeat, From: 2, To: 1, Term: term + 1, Era: history.Era(), History: &history})
+		if follows := r.Term() > term; follows != (ahead > 0) {
+			t.Errorf("with a revival %d entries ahead it follows: %t", ahead, follows)
 		}
 	}
 }
