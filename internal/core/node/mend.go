@@ -44,6 +44,8 @@ type mend struct {
 	replica *replica.Replica
 	rows    disk.Mend
 	least   uint64
+	// depth is the replica's as it was inspected.
+	depth cluster.Depth
 	// sources have not been asked yet.
 	sources []cluster.NodeID
 	// placed are the patches so far, and wanted the spans that they lack.
@@ -54,6 +56,9 @@ type mend struct {
 	state    replica.State
 	deadline time.Duration
 }
+
+// current reports whether the mend can go on. After a split it cannot: a source that has split has only half of the holes' rows.
+func (m *mend) current() bool { return m.replica.NeedsMend() && m.replica.Config().Depth == m.depth }
 
 func (q *mends) tick() {
 	if q.now.Mono < q.next {
@@ -70,7 +75,7 @@ func (q *mends) tick() {
 	if r == nil {
 		return
 	}
-	m := &mend{replica: r, sources: r.PatchSources()}
+	m := &mend{replica: r, depth: r.Config().Depth, sources: r.PatchSources()}
 	q.env.Rand.Shuffle(len(m.sources), func(i, j int) { m.sources[i], m.sources[j] = m.sources[j], m.sources[i] })
 	q.current, m.least = m, r.Inspect(func(found disk.Mend) {
 		if m.rows, m.wanted = found, found.Holes(); len(m.wanted) == 0 {
@@ -84,7 +89,7 @@ func (q *mends) tick() {
 // fetchPatch asks the next source, or gives up with the last one's error.
 func (q *mends) fetchPatch(m *mend, last error) {
 	m.sources = slices.DeleteFunc(m.sources, func(id cluster.NodeID) bool { return q.roster.Get(id).Silent() })
-	if len(m.sources) == 0 || !m.replica.NeedsMend() {
+	if len(m.sources) == 0 || !m.current() {
 		for _, patch := range m.placed {
 			patch.Discard()
 		}
@@ -114,8 +119,8 @@ func (q *mends) fetchPatch(m *mend, last error) {
 }
 
 func (q *mends) placePatch(m *mend) {
-	patch, wanted := m.patch, m.replica.NeedsMend()
 	reached, fits := m.replica.AwaitPatch(&m.state)
+	patch, wanted := m.patch, m.current()
 	switch {
 	case wanted && reached && fits:
 		if m.patch, m.placed, m.wanted = nil, append(m.placed, patch), patch.Lacks(); len(m.wanted) == 0 {

@@ -147,3 +147,26 @@ func storedKeys(m *machine, span rows.Span) (keys [][]byte) {
 func (w *world) noBadBlocks() bool {
 	return !slices.ContainsFunc(w.running(), func(m *machine) bool { return len(m.image.badBlocks) > 0 })
 }
+
+// The hole is in both halves, and the patch is from after the split. The drive checks that a mend changes no row.
+func TestAMendDoesNotSpanASplit(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		defer c.silencePlanner()(false)
+		incr, m, span := "INCR "+c.keyIn(child, 0), c.followers[0], c.spec.FoundingMap().Span(parent)
+		c.do(parent, incr)
+		c.do(parent, "SET "+c.keyIn(parent, 0)+" "+strings.Repeat("v", 2*c.setup.checkpointBytes))
+		c.pass(time.Second)
+		release := c.starve(m)
+		c.split()
+		defer c.exclude(m)(false)
+		for n := range 4 {
+			c.do(child, "SET "+c.keyIn(child, n)+" "+strings.Repeat("w", c.setup.checkpointBytes))
+			c.pass(100 * time.Millisecond)
+		}
+		m.image.badBlocks[parent] = &badBlock{span, span, c.now}
+		m.replicas[parent].replica.Verify(func() {})
+		c.pass(time.Second)
+		release(true)
+		c.pass(3 * time.Second)
+	})
+}
