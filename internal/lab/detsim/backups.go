@@ -20,6 +20,7 @@ import (
 
 const (
 	halfInBackup = "a backup has half of a transaction"
+	notKept      = "no replica has kept a shard for its backup"
 	keyNotOnce   = "a backup does not have each key once"
 
 	copiedWithParent = "hazard: a backup has a child in its parent's copy"
@@ -32,9 +33,28 @@ const (
 // cut one by one or from each other, and meanwhile they split, and gateways and nodes stop. The accounts in it must sum to zero.
 func (s *stage) backUpAmidTransfers() {
 	s.rest()
-	// A handover replaces every replica that has kept a copy, and the story does not begin again as a backup would.
-	if s.grown() || (s.reached[fleetGrows] > 0 && s.await(meetTime, s.grown)) {
+	if s.reached[fleetGrows] > 0 && s.await(meetTime, s.grown) {
 		s.awaitHomes()
+	}
+	for tries := 1; !s.tryBackup(); tries++ {
+		if tries == 3 {
+			fail(notKept, "handovers have overtaken %d backups", tries)
+		}
+	}
+}
+
+// tryBackup reports false if a handover has replaced every voter of a shard, which alone could have kept a copy. A real backup then begins again too.
+func (s *stage) tryBackup() (taken bool) {
+	nextIDs := map[cluster.ShardID]cluster.ReplicaID{}
+	for _, shard := range s.shards() {
+		nextIDs[shard] = s.ledger(shard).newest().NextID
+	}
+	replaced := func(shard cluster.ShardID) bool {
+		members := s.ledger(shard).newest().Members
+		for nextIDs[shard] == 0 {
+			shard = s.spec.Parent(shard)
+		}
+		return s.grown() && !slices.ContainsFunc(members, func(m cluster.Member) bool { return votes(&m) && m.ID < nextIDs[shard] })
 	}
 	var accounts []string
 	for i := range 2 * s.spec.Shards {
@@ -64,8 +84,15 @@ func (s *stage) backUpAmidTransfers() {
 		s.restartNow(s.lead)
 	}
 	copies := map[cluster.ShardID]node.Snapshot{}
+	taken = true
 	copied := backup.Tiling(s.spec, func(shard cluster.ShardID) cluster.Depth {
-		copies[shard] = s.copyBefore(shard, cut, s.tellOfCut(shard, wire.Announce, cut))
+		snapshot, kept := s.copyBefore(shard, cut, s.tellOfCut(shard, wire.Announce, cut))
+		if copies[shard] = snapshot; !kept && !replaced(shard) {
+			fail(notKept, "shard %d", shard)
+		} else if !kept {
+			taken = false
+			return s.splits.depths[shard]
+		}
 		depth := decodeState(copies[shard].State).Config.Depth
 		s.reachedIf(depth < s.splits.depths[shard], copiedWithParent)
 		s.reachedIf(!slices.Contains(told, shard), copiedApart)
@@ -73,8 +100,10 @@ func (s *stage) backUpAmidTransfers() {
 		return depth
 	})
 	stop()
-	if balances, sum := s.balancesIn(copied, copies, accounts); sum != 0 {
-		fail(halfInBackup, "its accounts sum to %d: %v", sum, balances)
+	if taken {
+		if balances, sum := s.balancesIn(copied, copies, accounts); sum != 0 {
+			fail(halfInBackup, "its accounts sum to %d: %v", sum, balances)
+		}
 	}
 	if ordered {
 		s.pass(8 * time.Second) // so that no split is left for the next story
@@ -84,6 +113,7 @@ func (s *stage) backUpAmidTransfers() {
 	}
 	s.stopFaults()
 	s.awaitSettled()
+	return taken
 }
 
 // keepTransferring has three clients on each gateway move money, each as soon as its last transfer has ended.
@@ -137,16 +167,14 @@ func (w *world) saveAt(to cluster.HashRange, body []byte) (index uint64) {
 }
 
 // copyBefore takes a shard from any replica that has it as it was before a cut.
-func (w *world) copyBefore(shard cluster.ShardID, cut wire.Cut, least uint64) (snapshot node.Snapshot) {
+func (w *world) copyBefore(shard cluster.ShardID, cut wire.Cut, least uint64) (snapshot node.Snapshot, kept bool) {
 	var err error
-	if !w.await(hold, func() bool {
+	kept = w.await(hold, func() bool {
 		m := pick(w, w.voters(shard)...)
 		snapshot, err = m.node.OpenSnapshot(wire.SnapshotRequest{Cluster: w.spec.ID, Source: m.id, Shard: shard, MinIndex: least, Cut: cut})
 		return err == nil && decodeState(snapshot.State).Ledger.Txns.Cuts().Crossed < cut
-	}) {
-		fail("no replica has kept a shard for its backup", "shard %d: %v", shard, err)
-	}
-	return snapshot
+	})
+	return snapshot, kept
 }
 
 func (w *world) balancesIn(shards []cluster.ShardID, copies map[cluster.ShardID]node.Snapshot, accounts []string) (balances map[string]int, sum int) {
