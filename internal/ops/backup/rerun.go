@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -91,9 +90,6 @@ func (r *restore) awaitFormat(ctx context.Context) error {
 
 // admit applies the rule for existing keys. It returns the note of an interrupted run to go on from, if there is one.
 func (r *restore) admit(ctx context.Context) (*note, error) {
-	if err := r.awaitFormat(ctx); err != nil {
-		return nil, err
-	}
 	var keys int64
 	var text string
 	var counted bool
@@ -177,6 +173,9 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 			return err
 		}
 	}
+	if err := r.takeOver(ctx); err != nil {
+		return err
+	}
 	// From here on no flush goes unnoticed.
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
 		r.era, err = k.SetRestoreNote(r.note.String())
@@ -201,11 +200,7 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 	if !r.resumed {
 		r.note.rule, r.note.marks, r.note.began, r.note.format = r.existing, 0, time.Now().Unix(), r.to.Format()
 	}
-	r.run = rand.Uint64() | 1
 	r.note.marks = cmp.Or(r.note.marks, r.run)
-	if err := r.takeOver(ctx); err != nil {
-		return err
-	}
 	return r.renew(ctx)
 }
 

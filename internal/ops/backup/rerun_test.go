@@ -461,3 +461,25 @@ func TestARunThatWasTakenOverUndoesNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestARunThatStallsBeforeItsFirstWriteUndoesNothingAfterItsRerun(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		for _, rule := range []Existing{Keep, Overwrite} {
+			run, target := jobOf(numbered("key", 20)), commandtest.NewCluster(1)
+			var stalled atomic.Bool
+			target.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if call.Write && stalled.CompareAndSwap(false, true) {
+					must(t, run(t.Context(), target, rule, Options{}))
+					for _, key := range keysOf(t, target) {
+						write(t, target, "del", string(key))
+					}
+				}
+				return apply()
+			}
+			err := run(t.Context(), target, rule, Options{})
+			if revived := len(keysOf(t, target)); revived > 0 || err == nil {
+				t.Errorf("with %s the first run revived %d keys, and ended with %v", rule, revived, err)
+			}
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -12,7 +13,13 @@ import (
 // Of two runs with one source, the later takes over: see command.Kin. Only one that overwrites
 // outlasts a run that does not, unless that starts afresh, since it has work left which the other leaves undone.
 
-var errTakenOver = errors.New("a later run with the same source has taken over")
+var errTakenOver = errors.New("another run with the same source has taken over")
+
+// forerunner is a kin's latest run, or zero.
+type forerunner struct {
+	kin command.Kin
+	run uint64
+}
 
 func (r *restore) kinOf(overwrites bool) command.Kin {
 	return command.Kin(cluster.Hash(fmt.Appendf(nil, "%t %x", overwrites, r.note.id)) | 1)
@@ -20,21 +27,38 @@ func (r *restore) kinOf(overwrites bool) command.Kin {
 
 func (r *restore) kin() command.Kin { return r.kinOf(r.existing == Overwrite) }
 
-// takeOver returns once no earlier run can write a key.
-func (r *restore) takeOver(ctx context.Context) error {
-	kins := []command.Kin{r.kinOf(false)}
-	if r.existing == Overwrite || r.Afresh {
-		kins = append(kins, r.kinOf(true))
+// noteForerunners is a run's first look at the cluster. It may replace only the runs that it finds then.
+func (r *restore) noteForerunners(ctx context.Context) error {
+	if err := r.awaitFormat(ctx); err != nil {
+		return err
 	}
-	for _, kin := range kins {
-		var last uint64
+	r.run, r.forerunners = rand.Uint64()|1, []forerunner{{kin: r.kin()}}
+	if r.existing == Overwrite || r.Afresh {
+		r.forerunners = append(r.forerunners, forerunner{kin: r.kinOf(r.existing != Overwrite)})
+	}
+	return r.do(ctx, func(k command.Keyspace) (err error) {
+		for i := 0; i < len(r.forerunners) && err == nil; i++ {
+			r.forerunners[i].run, err = k.Runner(r.forerunners[i].kin)
+		}
+		return err
+	})
+}
+
+// takeOver returns once they can write no key.
+func (r *restore) takeOver(ctx context.Context) error {
+	for _, f := range r.forerunners {
+		var found uint64
 		err := r.do(ctx, func(k command.Keyspace) (err error) {
-			last, err = k.SetRunner(kin, r.run)
+			found, err = k.SwapRunner(f.kin, f.run, r.run)
 			return err
 		})
-		if err == nil && last != 0 {
+		switch replaced := found == f.run || found == r.run; {
+		case err != nil:
+		case !replaced && f.kin == r.kin():
+			return fmt.Errorf("%w, so this one has written nothing. Go by that run's result", errTakenOver)
+		case replaced && f.run != 0:
 			err = r.inEveryShard(ctx, stepsAtOnce, func(k command.Keyspace, shard cluster.Range) error {
-				_, err := k.StepLease(shard.HashRange, command.Lease{ID: r.run, Kin: kin}, command.Oust)
+				_, err := k.StepLease(shard.HashRange, command.Lease{ID: r.run, Kin: f.kin}, command.Oust)
 				return err
 			})
 		}

@@ -13,20 +13,22 @@ import (
 type Kin uint64
 
 // Runner returns a kin's latest run, or zero. It needs cluster.Format7.
-func (k Keyspace) Runner(kin Kin) (uint64, error) { return k.askRunner(false, kin, 0) }
+func (k Keyspace) Runner(kin Kin) (uint64, error) { return k.askRunner(false, kin, 0, 0) }
 
-// SetRunner records a run, and returns the one that it replaces.
-func (k Keyspace) SetRunner(kin Kin, run uint64) (uint64, error) { return k.askRunner(true, kin, run) }
+// SwapRunner records a run if the latest is still some other, and returns the one that it found.
+func (k Keyspace) SwapRunner(kin Kin, other, run uint64) (uint64, error) {
+	return k.askRunner(true, kin, other, run)
+}
 
-func (k Keyspace) askRunner(write bool, kin Kin, run uint64) (uint64, error) {
-	v, err := k.Ask(cluster.Point(0), write, Args{[]byte("_runner"), codec.AppendUints(nil, uint64(kin), run)})
+func (k Keyspace) askRunner(write bool, kin Kin, other, run uint64) (uint64, error) {
+	v, err := k.Ask(cluster.Point(0), write, Args{[]byte("_runner"), codec.AppendUints(nil, uint64(kin), other, run)})
 	return uint64(v.Int), err
 }
 
-// swapRunner is "_runner kin+run". A run of zero changes nothing.
+// swapRunner is "_runner kin+other+run". A run of zero changes nothing.
 func swapRunner(x *request, args Args) error {
 	r := codec.NewReader(args[1])
-	kin, run := r.Uint(), r.Uint()
+	kin, other, run := r.Uint(), r.Uint(), r.Uint()
 	if r.Err() != nil {
 		return errMalformed
 	} else if run != 0 && !x.Writable {
@@ -41,7 +43,7 @@ func swapRunner(x *request, args Args) error {
 		stored := codec.NewReader(h.payload)
 		last = stored.Uint()
 	}
-	if run != 0 {
+	if run != 0 && last == other {
 		h.kind, h.payload = stringKind, codec.AppendUints(nil, run)
 		x.saveUntil(&h, x.Now.Add(markLife))
 	}
