@@ -39,6 +39,7 @@ Its witnesses include the machines that have stopped since its own signal, so a 
 **Undone for five.** That made a cell of five worse than after a crash, and than release 0.8: without a reboot it needed four machines back, where three had done (`five_stop_then_zone.py`).
 By the argument above only one of the two can hold, even if only whole zones may stay away: the two sets of three that a zone leaves cover all five machines, and each such set rules out the loss of any of its members after a reboot.
 The rule is that an orderly stop is never worse than a crash, so a node with just four witnesses keeps its mark again. It does so only while all its shards have five voters, since fewer could not elect at all after a reboot.
+At first that also took the last five of a larger, slow shutdown for a cell of five, and a model tester found it (`slow_shutdown_of_six_counts_as_a_crash.py`, `TestTheLastFiveOfALargerShutdownOutlastARebootAndALoss`). Machines that `SIGTERM` has stopped before now count.
 An operator who means to reboot has `SIGUSR1`. Reading from the init system whether the machine is going down would serve both cases, and was not built.
 
 **Cost.** After `SIGTERM` and a reboot, a cell of five needs all five back, as after a power loss. That is probably the likelier of the two cases. A cell that is down to three needs all, with or without a reboot, and so is still worse than after a crash: without records it would never elect after a reboot.

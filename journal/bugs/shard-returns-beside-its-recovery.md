@@ -15,8 +15,9 @@ which it answers only once that is stored. A node that has just started answers 
 
 **What else was weighed.** To rebuild from a voter where logs are equal, whose refusal then shows the election. But a standby's log can be the longest.
 
-**Cost.** Such a shard is always rebuilt, though it might have returned by itself. If the command is interrupted after its fence, it must be run again: its error and the status now say so, and neither advises waiting for fenced machines.
+**Cost.** Such a shard is always rebuilt, though it might have returned by itself. If the command is interrupted after its fence, it must be run again: its error and the status now say so.
+A rerun's refusal at first said that waiting would not help if no lost machine was unfenced. A model tester showed that to be false while another cell is merely away (`recover_says_that_waiting_will_not_help.py`), so the one refusal now names both cases.
 A node that restarts just before the last inspection holds it up for 1 s, or 10 s if no other cell answers. A node of release 0.8 never waits for other cells, and ignores the new field.
 
-**Test.** `TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt` and the two `TestVotersThat…`, each with a planted bug. `TestOnlyTheInspectionAfterTheFenceBinds` and `TestRecoverDoesNotAdviseWaitingForFencedMachines` cover the command.
-`test/faults/voters_restart_beside_recover.py` failed on `a5f2e37d`, plain and with `interrupted`, and holds now.
+**Test.** `TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt` and the two `TestVotersThat…`, each with a planted bug. `TestOnlyTheInspectionAfterTheFenceBinds` covers the command.
+`test/faults/voters_restart_beside_recover.py` at first held the command up in its last inspection. That failed on `a5f2e37d`, and held on `9f7b2911`. The command has since gained a second census, which refuses that delay, so the check now kills it after its fence.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Half of an added cell dies, and every other machine loses power, so the first cell's shards wait. `recover` is slow to reach one
-survivor, and meanwhile the first cell's machines lose power again. With the argument `interrupted`, `recover` is killed then, and run again.
+"""Half of an added cell dies, and every other machine loses power, so the first cell's shards wait. `recover` is killed once
+they have its fence, and the first cell's machines lose power again. Then it is run again.
 
-Right: no shard elects a leader beside its recovery, no advice is to wait, and in the end every key has its value.
+Right: no shard that it may be rebuilding elects a leader, the status says to run it again, and in the end every key has its value.
 Control: the machines do not lose power again.
 """
 from cells import *
@@ -18,11 +18,8 @@ def story():
     m.cut_power(m.awake(), {})
     time.sleep(12)
     need(unread(m.client(), saved), "no shard waits")
-    slow, far = added[3:5]
+    slow = added[3]
     fenced = lambda name: "fencing machines" in open(m.path(name + ".log")).read()
-    unreachable = lambda name: system("nft", "add table ip slow; add chain ip slow o { type filter hook output priority 0; }; "
-                                      f"flush chain ip slow o; add rule ip slow o ip daddr {m.ip[name]} drop")
-    # The fence waits for one survivor until another has it, and the inspection that follows waits for that other.
     asked, go = m.path("asked"), m.path("go")
     command = subprocess.Popen([m.binary, "recover", "--seed", m.addresses(m.awake()), "--all-silent", "--accept-data-loss", "--lost-are-off", "--nothing-else-runs",
                                 "--fence-command", f"touch {asked}; until [ -e {go} ]; do sleep 0.1; done"],
@@ -31,27 +28,19 @@ def story():
     lib._processes.append(command)
     need(within(40, lambda: os.path.exists(asked) or command.poll() is not None), "recover switched no machine off")
     need(command.poll() is None, f"recover said {command.poll() is not None and command.stdout.read()[-600:]}")
-    unreachable(slow)
+    system("nft", f"add table ip slow; add chain ip slow o {{ type filter hook output priority 0; }}; add rule ip slow o ip daddr {m.ip[slow]} drop")
     open(go, "w").close()
-    need(within(10, lambda: all(map(fenced, first + [far]))), "recover sent no fence")
-    time.sleep(0.3)
-    unreachable(far)
-    need(within(10, lambda: fenced(slow)), "the fence did not reach the slow machine")
+    need(within(10, lambda: all(map(fenced, first))), "recover sent no fence")
     time.sleep(1)
+    command.kill()
+    system("nft", "delete table ip slow")
     if not CONTROL:
         m.cut_power(first, {})
-    if "interrupted" in sys.argv:
-        command.kill()
-    time.sleep(4)
-    system("nft", "delete table ip slow")
-    said = command.communicate(timeout=60)[0]
-    if "interrupted" in sys.argv:
-        time.sleep(10)
-        said, status = m.command("recover", "--all-silent", "--nothing-else-runs").stderr, m.command("status").stdout
-        expect("wait for the machines" not in said and "cut short" in status, f"the advice is: {said[-200:]} {status[-600:]}")
-        m.recover("--nothing-else-runs")
-    else:
-        expect(command.returncode == 0, f"recover said {said[-300:]}")
+    time.sleep(15)
+    served = sum(not isinstance(reply, Err) for reply in m.client().pipeline([("GET", key) for key in saved]))
+    expect(not served, f"{served} keys are served by shards that the recovery counts as down")
+    expect("cut short" in (status := m.command("status").stdout), f"the advice is: {status[-600:]}")
+    m.recover("--nothing-else-runs")
     for pool in POOLS[:3]:
         m.add(pool)
     expect_saved(m.client(), saved, 60, "after the recovery")

@@ -96,23 +96,28 @@ func (s *inquiry) stopWitnesses() []cluster.NodeID {
 // shutdownWitnesses are for a cell whose machines all get SIGTERM. That is how a machine is shut down, so the mark will hardly last.
 // They are those that still ran at this node's signal. If those are so few that three images could vouch for each other, it adds those that went before.
 func (s *inquiry) shutdownWitnesses() []cluster.NodeID {
-	self := s.roster.Self()
-	for _, since := range [...]time.Duration{s.hinted, 0} {
-		ids, _ := spreadWitnesses(self, slices.DeleteFunc(slices.Clone(s.roster.Peers()), func(p *roster.Peer) bool {
-			mayReturn := p.Signalled() || (p.Doomed() && p.Formats.Newest < cluster.Format7) // which does not say why it leaves
-			if p.Silent() {
-				return !mayReturn || p.Fenced || p.Draining || p.SilentSince < since || !p.AnsweredSince(0)
-			}
-			return p == self || (p.Leaving() && !mayReturn) || !p.AnsweredSince(0)
-		}))
-		switch {
-		case since == s.hinted && len(ids) == cluster.ReplicationFactor-1 && s.shardsAreWhole():
-			return nil // with their marks three of five can serve, and a claim takes four
-		case len(ids) >= cluster.ReplicationFactor-1, since == 0 && grantsNeeded(len(ids)) <= len(ids):
-			return ids
-		}
+	switch running, all := s.shutDownSince(s.hinted), s.shutDownSince(0); {
+	case len(running) == cluster.ReplicationFactor-1 && len(all) == len(running) && s.shardsAreWhole():
+		return nil // it is a cell of five, of which three can serve with their marks, while a claim takes four
+	case len(running) >= cluster.ReplicationFactor-1:
+		return running
+	case grantsNeeded(len(all)) <= len(all):
+		return all
 	}
 	return nil
+}
+
+// shutDownSince chooses witnesses among the machines that may return, and still ran at some time.
+func (s *inquiry) shutDownSince(since time.Duration) []cluster.NodeID {
+	self := s.roster.Self()
+	ids, _ := spreadWitnesses(self, slices.DeleteFunc(slices.Clone(s.roster.Peers()), func(p *roster.Peer) bool {
+		mayReturn := p.Signalled() || (p.Doomed() && p.Formats.Newest < cluster.Format7) // which does not say why it leaves
+		if p.Silent() {
+			return !mayReturn || p.Fenced || p.Draining || p.SilentSince < since || !p.AnsweredSince(0)
+		}
+		return p == self || (p.Leaving() && !mayReturn) || !p.AnsweredSince(0)
+	}))
+	return ids
 }
 
 // shardsAreWhole reports whether each of the node's has all its voters, which can elect without any proof once all are back.

@@ -135,16 +135,22 @@ func TestHintsForEveryMachineDelayNoRepair(t *testing.T) {
 }
 
 // afterAShutdown gives every machine SIGTERM in turn, and starts all again but the last few. It returns a shard that stays down, or nil.
-func afterAShutdown(t *testing.T, machines, lost int, gap time.Duration, reboot bool) (down *cluster.Config) {
+func afterAShutdown(t *testing.T, machines, lost int, gap time.Duration, reboot bool) *cluster.Config {
+	return afterSignals(t, slices.Repeat([]time.Duration{gap}, machines), lost, reboot)
+}
+
+// afterSignals has a gap for each machine, which follows its signal.
+func afterSignals(t *testing.T, gaps []time.Duration, lost int, reboot bool) (down *cluster.Config) {
+	machines := len(gaps)
 	inFleet(t, 1, machines, 1, 8, func(w *world) {
 		w.setup.onDemand, w.setup.pools, w.setup.copyTime = 0, machines, 50*time.Millisecond
 		w.foundAndSettle()
 		all := w.running()
-		for _, m := range all {
+		for i, m := range all {
 			m.signalled = true
 			w.doom(m, 30*time.Second)
 			w.after(30*time.Second, func() { w.stop(m, reboot, func() {}) })
-			w.pass(gap)
+			w.pass(gaps[i])
 		}
 		w.pass(40 * time.Second)
 		for _, m := range all[:machines-lost] {
@@ -182,6 +188,14 @@ func TestACellReturnsFromAShutdownAndAReboot(t *testing.T) {
 				t.Fatalf("a shard stays down with %s", configText(down))
 			}
 		})
+	}
+}
+
+// The first machine leaves empty, and the other five get their signals once it has gone.
+func TestTheLastFiveOfALargerShutdownOutlastARebootAndALoss(t *testing.T) {
+	gaps := []time.Duration{35 * time.Second, 0, 0, 0, 0, 0}
+	if down := afterSignals(t, gaps, 1, true); down != nil {
+		t.Errorf("a shard stays down with %s", configText(down))
 	}
 }
 

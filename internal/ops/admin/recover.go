@@ -12,13 +12,9 @@ import (
 )
 
 // ErrDataLoss stops a recovery that could lose a saved write without leave to.
-var ErrDataLoss = errors.New("a saved write could be missing")
+var ErrDataLoss = errors.New("a saved write could be missing: wait for the machines to return, unless `recover` has fenced them already, or pass --accept-data-loss")
 
-var (
-	errLossUnlessBack = fmt.Errorf("%w: wait for the machines to return, or pass --accept-data-loss", ErrDataLoss)
-	errLossOnceFenced = fmt.Errorf("%w, and every lost machine is fenced, so waiting will not help: pass --accept-data-loss", ErrDataLoss)
-	errOnlyFenced     = errors.New("the lost machines may be fenced already, and then the plan's shards stay down until this is run again")
-)
+var errOnlyFenced = errors.New("the lost machines may be fenced already, and then the plan's shards stay down until this is run again")
 
 // ErrDamagedCopies ends a recovery that has spared the damaged copies of some shard.
 var ErrDamagedCopies = errors.New("some shards stay down, since their latest copies have bad blocks and rebuilding them would delete those. " +
@@ -185,10 +181,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		return plan, errors.Join(unfinished, plan.outcome())
 	}
 	if plan.Risky() && !options.AcceptDataLoss {
-		if slices.ContainsFunc(cells, (*cellRecovery).mayRegainMachines) {
-			return plan, errLossUnlessBack
-		}
-		return plan, errLossOnceFenced
+		return plan, ErrDataLoss
 	}
 	if len(plan.TakenForOff) > 0 && !options.AreOff {
 		return plan, ErrMayBeOn
@@ -229,7 +222,7 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 	shown := plan
 	plan = summarize(cells)
 	if plan.SwitchOff, plan.TakenForOff, plan.Stranded = shown.SwitchOff, shown.TakenForOff, shown.Stranded; plan.Risky() && !options.AcceptDataLoss {
-		return plan, errLossOnceFenced
+		return plan, errors.Join(ErrDataLoss, errOnlyFenced)
 	}
 	if plan.worseThan(shown) {
 		return plan, ErrPlanWorsened
@@ -238,13 +231,6 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions) (*Recovery
 		unfinished = errors.Join(unfinished, c.rebuildAll(ctx, cell))
 	}
 	return plan, errors.Join(unfinished, plan.outcome())
-}
-
-// mayRegainMachines reports whether some lost machine has yet to be fenced.
-func (cell *cellRecovery) mayRegainMachines() bool {
-	return slices.ContainsFunc(cell.lost, func(id cluster.NodeID) bool {
-		return !slices.ContainsFunc(cell.quiet, func(m cluster.Machine) bool { return m.ID == id && m.Fenced })
-	})
 }
 
 // onlySpares reports whether the cell has spared shards, and no reason to fence.

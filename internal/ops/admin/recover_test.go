@@ -3,7 +3,6 @@ package admin
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -148,29 +147,5 @@ func TestOnlyTheInspectionAfterTheFenceBinds(t *testing.T) {
 	})
 	if plan, err := f.Recover(t.Context(), RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true}); err != nil || len(plan.Repairs) == 0 {
 		t.Errorf("got %v, %v", plan, err)
-	}
-}
-
-func TestRecoverDoesNotAdviseWaitingForFencedMachines(t *testing.T) {
-	for fenced, want := range map[bool]string{false: "wait for the machines", true: "waiting will not help"} {
-		t.Run(want, func(t *testing.T) {
-			f := newFleet(t, oneCell)
-			f.seeds = nil
-			f.addSeed(t, oneCell.ID, cluster.Machine{ID: 21}, func(self cluster.Machine, question wire.Control) wire.Control {
-				table := []cluster.Machine{self, {ID: 22, Fenced: fenced}, {ID: 23, Fenced: fenced}}
-				ask, inspects := question.(*wire.Inspect)
-				if !inspects {
-					return &wire.Description{Spec: oneCell, Self: self, Planner: self.ID, Machines: table, Silent: []cluster.NodeID{22, 23}}
-				}
-				var inspection wire.Inspection
-				for _, shard := range ask.Shards {
-					inspection.Replicas = append(inspection.Replicas, wire.ReplicaFacts{Shard: shard, Replica: 1, Config: cluster.NewConfig(table)})
-				}
-				return &inspection
-			})
-			if _, err := f.Recover(t.Context(), RecoverOptions{AllSilent: true}); !errors.Is(err, ErrDataLoss) || !strings.Contains(err.Error(), want) {
-				t.Errorf("fenced: %t: got %v", fenced, err)
-			}
-		})
 	}
 }
