@@ -42,7 +42,7 @@ func (l *leader) putsOff(o *wire.Order) bool {
 	case p == nil || p.ID == h.self().ID || (!p.Silent() && p.AnsweredSince(h.now-freshFor)):
 		return false
 	case p.Silent() || h.now-since > 4*l.r.suspicionTimeout(): // it may be heard, and hear nothing
-		return e.handedOver != o.Version+1 && l.handover.handOverBefore(o.Version+1)
+		return e.handedOver != o.Version+1 && l.handover.handOverBefore(o.Version+1, o.Replica)
 	}
 	l.putOff = &putOff{*o, since}
 	h.Roster.Check(p.ID)

@@ -74,17 +74,17 @@ func (t *handover) chooseSuccessor() *follower {
 	case t.r.Unreadable() && h.now >= t.r.election.keepsLeadUntil:
 		floor-- // an equal will do
 	}
-	return t.bestSuccessor(floor)
+	return t.bestSuccessor(floor, 0)
 }
 
-// bestSuccessor returns the best of the voters that stand above a floor, or nil.
-func (t *handover) bestSuccessor(floor cluster.Millis) *follower {
+// bestSuccessor returns the best of the voters that stand above a floor, but for one, or nil.
+func (t *handover) bestSuccessor(floor cluster.Millis, but cluster.ReplicaID) *follower {
 	h := t.r.host
 	var best *follower
 	var bestLuck float64
 	for i := range t.l.followers {
 		f := &t.l.followers[i]
-		if !t.mayLead(i) || standing(f.peer) <= floor {
+		if f.id == but || !t.mayLead(i) || standing(f.peer) <= floor {
 			continue
 		}
 		luck := h.Rand.Float64() / 2
@@ -147,12 +147,13 @@ func (t *handover) handsOverFirst(next *cluster.Config) bool {
 	if self := next.Member(t.r.ID()); t.failures > 0 || e.handedOver == next.Version || self == nil || self.Role != cluster.Outgoing {
 		return false
 	}
-	return t.handOverBefore(next.Version)
+	return t.handOverBefore(next.Version, 0)
 }
 
 // handOverBefore leaves a version of the configuration to a successor that is no worse, and reports whether there is one.
-func (t *handover) handOverBefore(version uint64) bool {
-	f := t.bestSuccessor(standing(t.r.host.self()) - 1)
+// It is never the voter which that replaces, whose notice may not have been heard here yet.
+func (t *handover) handOverBefore(version uint64, replaced cluster.ReplicaID) bool {
+	f := t.bestSuccessor(standing(t.r.host.self())-1, replaced)
 	if f == nil {
 		return false
 	}
