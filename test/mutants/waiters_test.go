@@ -62,8 +62,9 @@ func TestDroppedEventsMutant(t *testing.T) {
 
 func TestParcelFloorMutant(t *testing.T) {
 	t.Parallel()
-	simulated("TestAParcelsFloorBarsNoErrand", "does not serve").
-		catch(t, edit{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"})
+	if b := writeOverlay(t, []edit{{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"}}); *plant {
+		catchInTest(t, b, "does not serve", "-run", "^TestAParcelsFloorBarsNoErrand$", "-all-seeds")
+	}
 }
 
 func TestOutageMutant(t *testing.T) {
