@@ -99,6 +99,15 @@ func upToLastSplit(entries []*raftpb.Entry) []*raftpb.Entry {
 	return entries
 }
 
+// admittedBeforeSplit reports whether a life's records show that it had ceased to be blank before it knew that the first split
+// among some entries had committed. Its children were then born with votes, whatever its stored state says.
+func admittedBeforeSplit(life uint64, records []disk.LogRecord, entries []*raftpb.Entry) bool {
+	at := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return entry.DivisionOf(e) != nil })
+	return at >= 0 && slices.ContainsFunc(records, func(rec disk.LogRecord) bool {
+		return rec.Life == life&^blankBit && rec.Hard.Commit < entries[at].GetIndex()
+	})
+}
+
 // overlapping returns a replica of another shard that has some of a shard's hashes at a depth, or nil.
 // A node never holds two such. So a child cannot be made twice, nor in the place of one that has voted.
 func overlapping(h *Host, shard cluster.ShardID, depth cluster.Depth) *Replica {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -552,6 +553,28 @@ func TestASplitThatIsGivenUpLeavesNoRows(t *testing.T) {
 		}
 		if stored := c.storedBytes(c.lead, parent); stored > 0 {
 			fail(neverFreed, "%d bytes", stored)
+		}
+	})
+}
+
+// The new member's stored state is the snapshot that it was sent, which is blank. The power fails before it has logged a record of the child.
+func TestANewMemberBearsAChildThatVotesAfterAPowerLoss(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		defer c.silencePlanner()(false)
+		c.replace(c.followers[0])
+		heir := c.machines[len(c.machines)-1]
+		c.stallCheckpoints(true)
+		c.split()
+		c.do(parent, "INCR "+c.keyIn(parent, 0)) // so that the split's commit is durable
+		c.pass(500 * time.Millisecond)
+		c.stallCheckpoints(false)
+		c.crash(heir)
+		if first := slices.IndexFunc(heir.image.Log, func(r disk.LogRecord) bool { return r.Shard == child }); first >= 0 {
+			heir.image.Log = heir.image.Log[:first]
+		}
+		c.boot(heir)
+		if s := heir.replicas[child]; s == nil || s.replica.Facts().Damaged {
+			t.Errorf("it has no vote in the child, of which it has a replica: %t", s != nil)
 		}
 	})
 }
