@@ -12,8 +12,12 @@ The copy then ends, votes and takes the lead. In 13 runs of 13 no write was lost
 **What else was tried.** Telling it only in the last 15 s, to spare the writes of most copies, lost 1 to 29 writes in 3 runs of 13.
 Upgraded nodes cannot take the lead sooner, since they do not vote yet. Where one does, 0.8 already hands over to it.
 
-**Cost.** During an upgrade, a shard whose every copy has notice refuses writes for as long as its first new copy takes.
+**A stall that the fix brought.** A model tester replaced a whole fleet of 0.8 with one notice, and writes stalled for 2.5 s or failed (`test/faults/upgrade_by_replacement_stops_writes.py`).
+With one deadline, 0.8 holds its writers back by itself. So it is now told only if it outlasts three other doomed machines by over 3 s.
+
+**Cost.** During an upgrade, a shard whose every copy has notice, with deadlines that far apart, refuses writes until its first new copy has ended. That can be over 2 s.
 
 **What is left.** A node that is down can say nothing, and neither can a fleet that has no upgraded one. Writes of the second before a copy falls behind are confirmed too. No change to this release can reach those.
+With one deadline for all, a copy that crashes just after its fetch still lacks the writes made during it.
 
-**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with two planted bugs, and `test/faults/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` shows what is left.
+**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with three planted bugs, and `test/faults/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` shows what is left.

@@ -39,6 +39,8 @@ var lastCopyMutants = []struct {
 		edit{"core/node/fetch.go", "replica.RestrainOrderer(q.host, leader, order)", ""}},
 	{"a new copy that lags does not restrain an old leader", []catcher{simulated("TestALateCopyStopsTheWritesOfAnOldLeader", "not restrained")},
 		edit{"core/replica/carrier.go", "restrainSender(r, m)", ""}},
+	{"every doomed old leader is restrained", []catcher{simulated("TestALateCopyStopsTheWritesOfAnOldLeader", "no doomed survivor")},
+		edit{"core/replica/oldleader.go", "return earlier >= cluster.SavePools", "return earlier >= 0"}},
 	{"only the third deadline counts", []catcher{simulated("TestNoWriteRestsOnSurvivorsThatAreDoomedThemselves", "a saved write died")},
 		edit{"core/replica/survivors.go", "due = next; !yield(s)", "due = max(next, noDeadline); !yield(s)"}},
 	{"an absent survivor is missed only near the deadline", []catcher{simulated("TestNoWriteIsSavedEarlyInALongNoticeWhileTheSurvivorIsAway", "a saved write died")},

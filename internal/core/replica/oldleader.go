@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // A leader of release 0.8 takes a doomed member with a later deadline for a survivor, and asks for no pledges. Its writers
@@ -13,9 +14,21 @@ import (
 const oldLeaderTime = 2 * leadTime
 
 func restrainOldLeader(h *Host, leader cluster.NodeID, shard cluster.ShardID, from, to cluster.ReplicaID) {
-	if p := h.Roster.Get(leader); h.takenWithin(p, oldLeaderTime) && p.Formats.Newest < cluster.Format7 && !h.self().Doomed() {
+	if p := h.Roster.Get(leader); h.takenWithin(p, oldLeaderTime) && p.Formats.Newest < cluster.Format7 && !h.self().Doomed() && passesForSurvivor(h, p) {
 		h.send(leader, &wire.ShardMessage{Kind: wire.Carried, Shard: shard, From: from, To: to, Term: 1}) // any term will do
 	}
+}
+
+// passesForSurvivor reports whether three machines go so long before a doomed one that release 0.8 counts on it, and hands it the lead.
+// Otherwise that release holds its writers back by itself.
+func passesForSurvivor(h *Host, p *roster.Peer) bool {
+	earlier := 0
+	for _, other := range h.Roster.Known() {
+		if !other.Silent() && h.deadline(other) < h.deadline(p).Add(-parkAhead) {
+			earlier++
+		}
+	}
+	return earlier >= cluster.SavePools
 }
 
 // RestrainOrderer takes in any order to fetch.

@@ -22,18 +22,21 @@ func TestALateCopyStopsTheWritesOfAnOldLeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			inFleet(t, 1, 7, 1, 1, func(w *world) {
-				w.setup.profile, w.setup.onDemand, w.setup.pools = scripted, 0, 7
-				w.setup.formats = cluster.Formats{Oldest: cluster.BuildFormats.Oldest, Newest: cluster.Format6}
-				w.foundAndSettle()
-				w.startTraffic()
-				w.tell(func(s *stage) { s.mustRestrainOldLeader(t, delay) })
-			})
+			for _, apart := range []time.Duration{4 * time.Second, 0} {
+				inFleet(t, 1, 7, 1, 1, func(w *world) {
+					w.setup.profile, w.setup.onDemand, w.setup.pools = scripted, 0, 7
+					w.setup.formats = cluster.Formats{Oldest: cluster.BuildFormats.Oldest, Newest: cluster.Format6}
+					w.foundAndSettle()
+					w.startTraffic()
+					w.tell(func(s *stage) { s.mustRestrainOldLeader(t, delay, apart) })
+				})
+			}
 		})
 	}
 }
 
-func (s *stage) mustRestrainOldLeader(t *testing.T, delay func(*stage, *machine)) {
+// mustRestrainOldLeader has the others go some time before the leader. With one deadline for all, no write is to wait.
+func (s *stage) mustRestrainOldLeader(t *testing.T, delay func(*stage, *machine), apart time.Duration) {
 	s.rest()
 	facts := spotMachine(0)
 	old := s.running()
@@ -46,13 +49,17 @@ func (s *stage) mustRestrainOldLeader(t *testing.T, delay func(*stage, *machine)
 			slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.Kind == wire.Carried }))
 		return false
 	})
-	for _, m := range old {
-		s.announce(m, 80*time.Second)
+	leader := s.leader(s.shard)
+	s.announce(leader, 80*time.Second)
+	for _, m := range slices.DeleteFunc(old, func(m *machine) bool { return m == leader }) {
+		s.announce(m, 80*time.Second-apart)
 	}
 	if s.pass(19 * time.Second); told {
 		t.Error("writes stop while there is time")
 	}
-	if s.pass(3 * time.Second); !told {
+	if s.pass(3 * time.Second); !told && apart > 0 {
 		t.Error("the old leader is not restrained")
+	} else if told && apart == 0 {
+		t.Error("writes stop though the old leader counts on no doomed survivor")
 	}
 }
