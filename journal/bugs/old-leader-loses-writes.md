@@ -14,6 +14,7 @@ Upgraded nodes cannot take the lead sooner, since they do not vote yet. Where on
 
 **A stall that the fix brought.** A model tester replaced a whole fleet of 0.8 with one notice, and writes stalled for 2.5 s or failed (`test/faults/upgrade_by_replacement_stops_writes.py`).
 With one deadline, 0.8 holds its writers back by itself. So it is now told only if it outlasts three other doomed machines by over 3 s.
+The loss stayed away in four runs of four, and the stall in seven of eight, on a very busy box. Six of the seven ran a build that would have crashed on sending the message. The eighth stalled for 2.5 s, and was not traced. The build before the fix held in six of six.
 
 **Cost.** During an upgrade, a shard whose every copy has notice, with deadlines that far apart, refuses writes until its first new copy has ended. That can be over 2 s.
 
