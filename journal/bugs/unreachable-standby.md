@@ -13,7 +13,7 @@ If no answer comes it hands over, once for each configuration, and its successor
 
 **Cost.** Such an order may wait for a round trip and a tick of 5 ms. A link that is cut within that second, or later, still costs the planner's two minutes.
 
-**A second fix.** A run of all the checks failed this one, as did 4 of about 35 further runs, against none of 24 on release 0.8. A build that logged its orders showed why. The planner's order came before the news of the notice, so the leader handed over to the very voter that was leaving.
+**A second fix.** A run of all the checks failed this one, as did 3 of 34 further runs, against none of 24 on release 0.8, and none of 24 after this fix. A build that logged its orders showed why. The planner's order came before the news of the notice, so the leader handed over to the very voter that was leaving.
 That one handed the lead back, and the one handover was used up. The lead now never goes to the voter that the order replaces. Why 0.8 did not show this race was not traced.
 
 **Test.** The stories `standby_out_of_the_leaders_reach` and `standby_out_of_reach_before_the_notice`, which failed before the second fix.
