@@ -15,8 +15,9 @@ const HiddenPrefix = "\x00spotkv"
 
 func (o *Once) hidden() bool { return bytes.HasPrefix(o.Token, []byte(HiddenPrefix)) }
 
-// mostGatheredWords bounds a transaction across tags that gets such a token, since with one all its keys are brought to one shard.
-const mostGatheredWords = 4096
+// These bound a transaction across tags that gets such a token, since with one all its keys are brought to one shard.
+// Of the commands that may go through a collection, it has only a few that change one in place, as a worker's LREM does.
+const mostGatheredWords, mostGatheredBulk = 4096, 16
 
 // WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
 // In a transaction that adds a reply, for WithoutTokensReply. Spans means that it has several tags.
@@ -30,17 +31,21 @@ func WithToken(args, once Args, spans bool) (_ Args, addsReply bool) {
 		return once, false
 	}
 	var sources Sources
-	hasKey, words := false, 0
+	hasKey, words, bulky := false, 0, 0
 	for _, encoded := range args[2:] {
 		queued, _, _ := sources.read(encoded, nil)
 		spec, err := Find(queued)
 		if err != nil || spec.Has(Wraps) {
 			return nil, false
 		}
-		if words += len(queued); spans && (words > mostGatheredWords || (spec.Has(bulk) && !spec.Has(Write))) {
+		keys, _ := spec.KeysIn(queued)
+		if spec.Has(bulk) {
+			bulky++
+		}
+		gathers := spec.Has(bulk) && (!spec.Has(Write) || len(keys) > 1)
+		if words += len(queued); spans && (gathers || words > mostGatheredWords || bulky > mostGatheredBulk) {
 			return nil, false
 		}
-		keys, _ := spec.KeysIn(queued)
 		hasKey = hasKey || len(keys) > 0
 	}
 	if !hasKey || len(args) > MaxArgs {

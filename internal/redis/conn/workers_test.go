@@ -444,6 +444,8 @@ func TestAWorkersHeavyTransactionAcrossTagsRunsWhereItsKeysAre(t *testing.T) {
 	}{
 		{many, false},
 		{[]string{"smembers a", "smembers b", "expire c 9"}, false},
+		{[]string{"copy {a}1 {a}2", "sunionstore {b}1 {b}2"}, false},
+		{append(slices.Repeat([]string{"lrem a 1 job"}, 20), "incr b"), false},
 		{[]string{"smembers a", "expire a 9"}, true},
 		{append(many[:100:100], "lrem queue 1 job"), true},
 	} {
