@@ -1,6 +1,6 @@
 # Two stories that failed when seeds were first visited in turn
 
-That change gave every simulated run other random numbers. Both failures were traced, and neither was the product's.
+That change gave every simulated run other random numbers, and was undone later. Both failures were traced, and neither was the product's.
 
 | Test | What was wrong | Now |
 |---|---|---|

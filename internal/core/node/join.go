@@ -77,18 +77,10 @@ func (j *joining) tick(applicants func() []cluster.Machine) time.Duration {
 		}
 	case j.asked <= greetings:
 		j.tellSeeds(&wire.Ping{})
-	case len(seeds) > 0:
-		j.visitSeed(seeds)
+	case len(seeds) > 0 && j.env.Rand.IntN(visitSeedEvery*len(j.cells.atlas)) == 0:
+		j.out.Control(cluster.Contact{Addr: seeds[j.env.Rand.IntN(len(seeds))]}, j.cells.join())
 	}
 	return j.next
-}
-
-// visitSeed takes them in turn, so that none goes unvisited for long. Each node's id sets where in that round it begins.
-func (j *joining) visitSeed(seeds []string) {
-	every, slot := visitSeedEvery*len(j.cells.atlas), j.asked+int(j.Self().ID%(1<<30))
-	if slot%every == 0 {
-		j.out.Control(cluster.Contact{Addr: seeds[slot/every%len(seeds)]}, j.cells.join())
-	}
 }
 
 // receiveMisdirected takes a frame that is for another node or from another cluster.

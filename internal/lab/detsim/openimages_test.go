@@ -100,7 +100,7 @@ func TestOpenBugTwinsThatGiveWayTogetherCostAShardItsMajority(t *testing.T) {
 		w.heal()
 		w.useEveryKey()
 		w.checkHistory()
-	}, "")
+	}, "faults within the promise cost a shard its majority", "a former self lives on")
 }
 
 // The two sides meet only when a copy visits a seed.
