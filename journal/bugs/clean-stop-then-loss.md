@@ -42,6 +42,9 @@ The rule is that an orderly stop is never worse than a crash, so a node with jus
 At first that also took the last five of a larger, slow shutdown for a cell of five, and a model tester found it (`slow_shutdown_of_six_counts_as_a_crash.py`, `TestTheLastFiveOfALargerShutdownOutlastARebootAndALoss`). Machines that `SIGTERM` has stopped before now count.
 An operator who means to reboot has `SIGUSR1`. Reading from the init system whether the machine is going down would serve both cases, and was not built.
 
+With signals 10 s apart a cell of five is still worse off than in release 0.8, as that tester showed (`five_stop_in_turn_then_zone.py`, which is expected to fail). Gaps of 7.5 s held.
+Keeping the mark also if some of the four had stopped before the node's own signal did not mend it, and was dropped. The cause was not traced.
+
 **Cost.** After `SIGTERM` and a reboot, a cell of five needs all five back, as after a power loss. That is probably the likelier of the two cases. A cell that is down to three needs all, with or without a reboot, and so is still worse than after a crash: without records it would never elect after a reboot.
 
 **Test.** `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/six_stop_then_loss.py` and `five_stop_then_zone.py`. `TestAShutdownOfFiveIsNoWorseThanACrash` failed before the undoing, and has a planted bug. A first form of the first test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
