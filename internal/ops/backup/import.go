@@ -39,7 +39,7 @@ func (f *RDBFiles) importIn(ctx context.Context, weight int, r *restore) (tally 
 		})
 	}
 	r.name(f.id())
-	if err := r.noteForerunners(ctx); err != nil {
+	if err := r.noteForerunner(ctx); err != nil {
 		return tally, 0, err
 	}
 	if err := r.begin(ctx, func() error { return over("compared", r.expect) }); err != nil {

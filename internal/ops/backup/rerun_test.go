@@ -483,3 +483,32 @@ func TestARunThatStallsBeforeItsFirstWriteUndoesNothingAfterItsRerun(t *testing.
 		}
 	})
 }
+
+// The keep begins to write while the overwrite still checks its source, and then stalls.
+func TestAnOverwriteTakesOverFromAKeepThatBeganMeanwhile(t *testing.T) {
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		run, target := jobOf(numbered("key", 2000)), commandtest.NewCluster(1)
+		var phase atomic.Int32
+		stalled, wake, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		target.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if call.Write && phase.CompareAndSwap(0, 1) {
+				go func() { ended <- run(t.Context(), target, Keep, Options{}) }()
+				<-stalled
+			}
+			result := apply()
+			if isLoad(call) && phase.CompareAndSwap(1, 2) {
+				close(stalled)
+				<-wake
+			}
+			return result
+		}
+		must(t, run(t.Context(), target, Overwrite, Options{Afresh: true}))
+		for _, key := range keysOf(t, target) {
+			write(t, target, "del", string(key))
+		}
+		close(wake)
+		if err := <-ended; err == nil || len(keysOf(t, target)) > 0 {
+			t.Errorf("the keep revived %d keys, and ended with %v", len(keysOf(t, target)), err)
+		}
+	})
+}

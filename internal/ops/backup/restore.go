@@ -97,7 +97,7 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 	r.name(m.ID)
 	total, _ := m.Total()
 	r.allTokens = total.Tokens > 0 && len(o.Match)+len(o.Hashes) == 0 && m.CheckWhole() == nil
-	if err := r.noteForerunners(ctx); err != nil {
+	if err := r.noteForerunner(ctx); err != nil {
 		return r.tally, err
 	}
 	// This look saves waiting for a refusal. A later one is the one that counts.
@@ -182,8 +182,8 @@ type restore struct {
 	era      command.Era
 	run      uint64
 	resumed  bool
-	// forerunners begin with that of its own kin.
-	forerunners []forerunner
+	// forerunner is the run of its kin that it first found, or zero.
+	forerunner uint64
 	// recoveries has, by range of hashes, the one that the run first saw there.
 	recoveries sync.Map
 	// sealed is when all its seals were last renewed.

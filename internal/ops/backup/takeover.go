@@ -15,58 +15,56 @@ import (
 
 var errTakenOver = errors.New("another run with the same source has taken over")
 
-// forerunner is a kin's latest run, or zero.
-type forerunner struct {
-	kin command.Kin
-	run uint64
-}
-
 func (r *restore) kinOf(overwrites bool) command.Kin {
 	return command.Kin(cluster.Hash(fmt.Appendf(nil, "%t %x", overwrites, r.note.id)) | 1)
 }
 
 func (r *restore) kin() command.Kin { return r.kinOf(r.existing == Overwrite) }
 
-// noteForerunners is a run's first look at the cluster. It may replace only the runs that it finds then.
-func (r *restore) noteForerunners(ctx context.Context) error {
+// noteForerunner is a run's first look at the cluster. Of its own kin, it may replace only the run that it finds then.
+func (r *restore) noteForerunner(ctx context.Context) error {
 	if err := r.awaitFormat(ctx); err != nil {
 		return err
 	}
-	r.run, r.forerunners = rand.Uint64()|1, []forerunner{{kin: r.kin()}}
-	if r.existing == Overwrite || r.Afresh {
-		r.forerunners = append(r.forerunners, forerunner{kin: r.kinOf(r.existing != Overwrite)})
-	}
+	r.run = rand.Uint64() | 1
 	return r.do(ctx, func(k command.Keyspace) (err error) {
-		for i := 0; i < len(r.forerunners) && err == nil; i++ {
-			r.forerunners[i].run, err = k.Runner(r.forerunners[i].kin)
-		}
+		r.forerunner, err = k.Runner(r.kin())
 		return err
 	})
 }
 
-// takeOver returns once they can write no key.
+// takeOver returns once the runs that this one replaces can write no key.
 func (r *restore) takeOver(ctx context.Context) error {
-	for _, f := range r.forerunners {
-		var found uint64
-		err := r.do(ctx, func(k command.Keyspace) (err error) {
-			found, err = k.SwapRunner(f.kin, f.run, r.run)
-			return err
-		})
-		switch replaced := found == f.run || found == r.run; {
-		case err != nil:
-		case !replaced && f.kin == r.kin():
-			return fmt.Errorf("%w, so this one has written nothing. Go by that run's result", errTakenOver)
-		case replaced && f.run != 0:
-			err = r.inEveryShard(ctx, stepsAtOnce, func(k command.Keyspace, shard cluster.Range) error {
-				_, err := k.StepLease(shard.HashRange, command.Lease{ID: r.run, Kin: f.kin}, command.Oust)
-				return err
-			})
-		}
-		if err != nil {
-			return fmt.Errorf("take over from earlier runs: %w", err)
+	found, err := r.replace(ctx, r.kin(), r.forerunner)
+	if err == nil && found != r.run {
+		return fmt.Errorf("%w, so this one has written nothing. Go by that run's result", errTakenOver)
+	}
+	if r.existing == Overwrite || r.Afresh {
+		for found = 0; err == nil && found != r.run; {
+			found, err = r.replace(ctx, r.kinOf(r.existing != Overwrite), found)
 		}
 	}
+	if err != nil {
+		return fmt.Errorf("take over from earlier runs: %w", err)
+	}
 	return nil
+}
+
+// replace takes the place of a kin's latest run, if that is the one expected. It returns which is the latest then.
+func (r *restore) replace(ctx context.Context, kin command.Kin, expected uint64) (latest uint64, err error) {
+	err = r.do(ctx, func(k command.Keyspace) (err error) {
+		latest, err = k.SwapRunner(kin, expected, r.run)
+		return err
+	})
+	if err != nil || (latest != expected && latest != r.run) {
+		return latest, err
+	} else if expected == 0 {
+		return r.run, nil
+	}
+	return r.run, r.inEveryShard(ctx, stepsAtOnce, func(k command.Keyspace, shard cluster.Range) error {
+		_, err := k.StepLease(shard.HashRange, command.Lease{ID: r.run, Kin: kin}, command.Oust)
+		return err
+	})
 }
 
 // checkLatest fails with errTakenOver if this run has been replaced.
