@@ -62,9 +62,8 @@ func TestDroppedEventsMutant(t *testing.T) {
 
 func TestParcelFloorMutant(t *testing.T) {
 	t.Parallel()
-	if b := writeOverlay(t, []edit{{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"}}); *plant {
-		catchInTest(t, b, "does not serve", "-run", "^TestAParcelsFloorBarsNoErrand$", "-all-seeds")
-	}
+	simulated("TestAParcelsFloorBarsNoErrand", "does not serve").
+		catch(t, edit{"core/replica/serve/outbox.go", "parcelSession cluster.NodeID = 2", "parcelSession cluster.NodeID = 0"})
 }
 
 func TestOutageMutant(t *testing.T) {
