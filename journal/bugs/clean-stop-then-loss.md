@@ -39,7 +39,8 @@ Its witnesses include the machines that have stopped since its own signal, so a 
 **Undone for five.** That made a cell of five worse than after a crash, and than release 0.8: without a reboot it needed four machines back, where three had done (`five_stop_then_zone.py`).
 By the argument above only one of the two can hold, even if only whole zones may stay away: the two sets of three that a zone leaves cover all five machines, and each such set rules out the loss of any of its members after a reboot.
 The rule is that an orderly stop is never worse than a crash, so a node with just four witnesses keeps its mark again. It does so only while all its shards have five voters, since fewer could not elect at all after a reboot.
-At first that also took the last five of a larger, slow shutdown for a cell of five, and a model tester found it (`slow_shutdown_of_six_counts_as_a_crash.py`, `TestTheLastFiveOfALargerShutdownOutlastARebootAndALoss`). Machines that `SIGTERM` has stopped before now count.
+That also takes the last five of a larger, slow shutdown for a cell of five, as a model tester found (`slow_shutdown_of_six_counts_as_a_crash.py`). Counting the machines that `SIGTERM` had stopped before mended that.
+But another tester then showed that a cell of five which had once replaced a machine needed four back again (`cell_of_five_after_a_replacement_needs_four.py`). The five see the same in both cases. The second is worse than a crash and than 0.8, and the first is not, so the count was undone.
 An operator who means to reboot has `SIGUSR1`. Reading from the init system whether the machine is going down would serve both cases, and was not built.
 
 With signals 10 s apart a cell of five is still worse off than in release 0.8, as that tester showed (`five_stop_in_turn_then_zone.py`, which is expected to fail). Gaps of 7.5 s held.
@@ -48,4 +49,4 @@ Keeping the mark also if some of the four had stopped before the node's own sign
 **Cost.** After `SIGTERM` and a reboot, a cell of five needs all five back, as after a power loss. That is probably the likelier of the two cases. A cell that is down to three needs all, with or without a reboot, and so is still worse than after a crash: without records it would never elect after a reboot.
 
 **Test.** `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/six_stop_then_loss.py` and `five_stop_then_zone.py`. `TestAShutdownOfFiveIsNoWorseThanACrash` failed before the undoing, and has a planted bug. A first form of the first test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
-`TestOpenBugFourOfFiveWaitAfterAShutdownAndAReboot`, `clean_stop_then_loss.py` and `stops_in_turn_then_loss.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".
+`TestOpenBugFourOfFiveWaitAfterAShutdownAndAReboot`, `TestOpenBugTheLastFiveOfALargerShutdownWaitAfterARebootAndALoss`, `clean_stop_then_loss.py`, `slow_shutdown_of_six_counts_as_a_crash.py` and `stops_in_turn_then_loss.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".

@@ -19,6 +19,7 @@ The loss stayed away in four runs of four, and the stall in seven of eight, on a
 **Cost.** During an upgrade, a shard whose every copy has notice, with deadlines that far apart, refuses writes until its first new copy has ended. That can be over 2 s.
 
 **What is left.** A node that is down can say nothing, and neither can a fleet that has no upgraded one. Writes of the second before a copy falls behind are confirmed too. No change to this release can reach those.
+A model tester gave deadlines of 30, 32.5 and 35 s, and lost 24 to 64 confirmed writes in 3 runs of 8 on a busy box. The leader is then under 3 s behind the others, so it is not told. A build that always tells it lost writes in 2 of 8, so that is not the whole cause, which was not traced.
 With one deadline for all, a copy that crashes just after its fetch still lacks the writes made during it.
 
-**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with three planted bugs, and `test/faults/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` shows what is left.
+**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with three planted bugs, and `test/faults/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` and `old_leader_between_two_deadlines_loses_writes.py` show what is left.

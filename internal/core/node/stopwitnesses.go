@@ -97,8 +97,8 @@ func (s *inquiry) stopWitnesses() []cluster.NodeID {
 // They are those that still ran at this node's signal. If those are so few that three images could vouch for each other, it adds those that went before.
 func (s *inquiry) shutdownWitnesses() []cluster.NodeID {
 	switch running, all := s.shutDownSince(s.hinted), s.shutDownSince(0); {
-	case len(running) == cluster.ReplicationFactor-1 && len(all) == len(running) && s.shardsAreWhole():
-		return nil // it is a cell of five, of which three can serve with their marks, while a claim takes four
+	case len(running) == cluster.ReplicationFactor-1 && s.shardsAreWhole():
+		return nil // five are left, of which three can serve with their marks, while a claim takes four
 	case len(running) >= cluster.ReplicationFactor-1:
 		return running
 	case grantsNeeded(len(all)) <= len(all):
