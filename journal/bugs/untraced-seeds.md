@@ -1,38 +1,47 @@
-# Failing seeds that are not traced, or not mended (open)
+# Failing seeds that are not mended (open)
 
-**Found by** sweeps of the simulation. 81,289 fresh seeds ran on twelve commits from `0b9cb8f1` to `f6c1b014`, and 51 failed. None ran on a later commit.
-A seed replays only on its own commit, built with the tag `invariants`. Seven earlier failures were on work that is gone, and cannot be replayed.
+**Found by** sweeps of the simulation. A seed replays only on its own commit, built with the tag `invariants`.
 
-**Mended.** [A dead guest that stayed](offered-machine-never-dies.md), [a cell in two halves](rows-with-one-stamp.md), [an election beside a recovery](shard-returns-beside-its-recovery.md), false disputes of a child shard (17995091741666, 17995100973133 and, by its message, 17995113572338),
-and a lifetime that ended early after two suspends (17995113575023, which was not replayed on its fix).
+| Commits | Fresh seeds | Failed |
+|---|---|---|
+| Twelve, from `0b9cb8f1` to `f6c1b014` | 81,289 | 51 |
+| Fifteen, from `a5f2e37d` to `5e5d016c` | 40,989 | 6, of which one is not mended |
 
-**The wait for a lost cell.** [That open bug](orderly-reboot-waits-for-others.md) is the commonest cause. It is that of 17994982080285 at `66e4486c`, and of five seeds that a recovery then mended without loss. Nine more had the same faults and the same end, and were not read further.
+No one commit has passed 30,000. The last, `5e5d016c`, passed 5,687. Seven earlier failures were on work that is gone, and cannot be replayed.
 
-| Seed | Commit | What failed | What is known |
+## Still open
+
+| Seed | Commit | What failed | Cause |
 |---|---|---|---|
 | 17995126323524 | `397fcde5` | A lifetime ended early | [Nodes started on different times](lifetimes-end-early.md) |
-| 17995116786817 | `8833e7c7` | No leader | Voters that lost power keep asking former nodes of their cell, whose disks were wiped. It looks like the same wait, within one cell |
-| 17995119973815 | `c87495b6` | No leader | The same wait: two other cells never vouch for themselves |
-| 17995126321335, 17995126320135, 17995126323355 | `397fcde5` | No leader | Not read |
-| 17995129562612 | `6dea4625` | No leader | Not read |
-| 17995139204027 | `61b0204f` | No leader | Not read |
-| 17995135942679 | `45dd15d0` | A shard stays on three voters | Its two learners have caught up, and are never promoted |
-| 17995126324060 | `397fcde5` | A voter without a replica stays | The copy that should replace it never ends |
-| 17995135940773 | `45dd15d0` | No replica kept a shard for its backup | Not read |
-| 17995104061800 | `0b9cb8f1` | A shard parked needlessly | Every machine has a notice, and disks are nearly full. A copy counts as spare only beside three voters without a notice, so nobody makes room. Spareness would have to go by deadlines |
-| 17995107371392 | `9b303327` | The same | Its disks are nearly full too |
-| 17995123201866 | `863b6589` | A shard parked on a dead machine | One of the two voters without a notice was cut off a second after the others' notices. Perhaps [this bug](parked-then-one-fault.md) |
-| 17995110422735 | `9b303327` | Twins stay | They are the only machines of a new cell |
-| 17995135940765 | `45dd15d0` | The same | Not read |
-| 7700195, from another sweep | `0b9cb8f1` | A shard does not reach its home | One voter stays in the other cell |
-| 17995139200470 | `61b0204f` | The same | Not read |
-| 17995142403830 | `f6c1b014` | Deleted data is never freed | Not read |
-| 17995139204178 | `61b0204f` | A partial partition cost a request | Not read |
-| 17995100970006 | `0b9cb8f1` | A large value made a machine look dead | The leader changed while it crossed thin links |
-| 17995139205607 | `61b0204f` | The same | Not read |
-| 17995132732447 | `7c8354ba` | A large value failed | Not read |
-| 17995113573158 | `019bb861` | A large value crossed a link twice | A member that was catching up got it again through a relay |
+| 17995116786817, and 20270109119 from another sweep | `8833e7c7`, `5108876a` | No leader | Voters that lost power [wait for half of their own cell](orderly-reboot-waits-for-others.md). It listed 11 former nodes of wiped disks, or 14 lost machines, and none is given up while a shard has no leader |
+| 17995104061800, 17995107371392 | `0b9cb8f1`, `9b303327` | A shard parked needlessly | In the first, every machine has a notice, and disks are nearly full. A copy counts as spare only beside three voters without a notice, so nobody makes room. The second has nearly full disks too, and was not read further |
+| 17995132732447, 17995113573158, 17995259204114, 17995139205607, 17995100970006 | See the link | A large value failed, was sent again, or made a machine look dead | [It crosses a thin link twice](large-values-on-thin-links.md) |
 
-Beyond its own three seeds, `TestASlowLastStepGivesWayToWrites` fails on two of twenty: a write waits a second. Perhaps it waits behind a new leader's search for alarms.
+**The wait for a lost cell** is [open](orderly-reboot-waits-for-others.md), and the judge now [ends it by a recovery](../changed-tests/waits-for-a-lost-cell.md) that may lose nothing. It is the cause of 17994982080285 at `66e4486c`, of 17995119973815 at `c87495b6`, of 17995126321335, 17995126320135 and 17995126323355 at `397fcde5`, and of five more. All but the first were replayed with that recovery, and pass. Nine others had the same faults and the same end, and were not read further.
 
-**Test.** None.
+## Mended
+
+Each of these passes on its own commit with its fix, unless it says otherwise.
+
+| Seeds | Bug |
+|---|---|
+| 17995135942679 | [Learners that were never promoted](learner-replaces-a-learner.md) |
+| 17995123201866 | [Parking without a tie-breaker](lagging-tie-breaker.md) |
+| 17995262371006 | [A new member's child without a vote](new-member-bears-a-blank-child.md) |
+| 17995256111566 | [A mend across a split](mend-across-a-split.md) |
+| 17995226621935 | [An old leader that blocked a recovery](old-leader-blocks-a-recovery.md) |
+| 17995139204027 | [The child of an undone split](child-of-an-undone-split.md) |
+| 17995129562612 | [A wiped machine that ended no wait](wiped-machine-ends-no-wait.md) |
+| 17995126324060 | [A dead guest that stayed](offered-machine-never-dies.md). With that fix it meets the wait for a lost cell |
+| 17995142403830 | [Rows of a split that was given up](given-up-split-leaks-rows.md) |
+| 7700195, 17995139200470 | [A voter that never came home](voter-never-comes-home.md) |
+| 17995110422735, 17995135940765 | [Twins alone in a cell](lone-twins.md) |
+| 17995139204178 | [A one-way cut after a delay](one-way-cut-after-a-delay.md) |
+| 17995135940773, 17995256113698, 17995256110709 | [The story of a backup was wrong](../changed-tests/slow-count-and-backup-story.md), and so was its first repair |
+| 17995091741666, 17995100973133 and, by its message, 17995113572338 | False disputes of a child shard |
+| 17995113575023, which was not replayed | A lifetime that ended early after two suspends |
+
+Sweeps also found [a cell in two halves](rows-with-one-stamp.md), and [an election beside a recovery](shard-returns-beside-its-recovery.md). [Three seeds of 0.8](three-failing-seeds.md) have their own page.
+
+**Test.** Each linked page names its own. The wait for half of one's own cell, and needless parking on nearly full disks, have only these seeds.
