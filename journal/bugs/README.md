@@ -7,7 +7,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [With five spot pools, all anchors stay on one on-demand machine](anchors-stay-on-one-machine.md)
 - [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
-- [BullMQ runs finished jobs again after its gateway's pause](bullmq-reruns-after-a-pause.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
 - [Celery gets an earlier run's result](celery-gets-an-earlier-result.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
@@ -17,7 +16,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
 - [A signal just after a start killed the process, or was lost](early-signal.md)
 - [A hash's expired fields made reads slow](expired-fields-cost.md)
-- [`export` refuses a recreated shard that has its keys back](export-refuses-a-refilled-shard.md)
+- [Expiry events waited for deletions, and for other shards](expiry-events-wait.md)
 - [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
@@ -29,16 +28,16 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
+- [A large value crosses a thin link twice](large-values-on-thin-links.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
 - [Two machines can move a cell's time on, and end lifetimes early](lifetimes-end-early.md)
-- [`recover` sometimes has no names for a lost cell](lost-cell-loses-its-names.md)
 - [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
-- [Machines that miss the tie of two cells' clocks lose a shard](missed-tie-loses-a-shard.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
 - [A new machine waits up to 18 s for its cell](newcomer-waits-for-its-cell.md)
 - [A notice with no `Date` header was heeded late, or days early](notice-without-a-date-header.md)
 - [Offers of salvages crowded out the rescue, and half of the shards were lost](offers-jam-the-rescue.md)
+- [A leader of release 0.8 loses the writes of a wave](old-leader-loses-writes.md)
 - [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
 - [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
@@ -47,18 +46,18 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
 - [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
-- [The gateway misses some resent pipelines, and refuses some new ones](resends-are-misjudged.md)
 - [TIME went back between scripts](script-time-goes-back.md)
-- [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
 - [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
+- [Repairs stall behind a path that drops packets of under 1,280 bytes](small-packets-lost.md)
 - [Standbys wait for a replacement that has already come](standbys-await-an-early-replacement.md)
 - [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
-- [Failing seeds that are not traced, or not mended](untraced-seeds.md)
+- [Failing seeds that are not mended](untraced-seeds.md)
 - [Images from before an upgrade had the true shards deleted](verdict-on-the-true-shard.md)
 - [Waiters on several tags get a burst of jobs one by one](waiters-across-tags-go-one-by-one.md)
+- [A worker's pipeline takes a round for each write behind a read](workers-pipeline-goes-by-rounds.md)
 - [A write that stays in doubt for a minute ends a worker](write-in-doubt-ends-a-worker.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
@@ -91,6 +90,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Brief blips a minute apart emptied a sound machine](blips-empty-a-machine.md)
 - [A brief shortage at a merge ended the node with "a table is corrupt"](brief-shortage-exits.md)
 - [A BullMQ queue without a tag was refused on an overloaded machine](bullmq-refused-on-a-busy-machine.md)
+- [BullMQ runs finished jobs again after its gateway's pause](bullmq-reruns-after-a-pause.md)
 - [A busy cell collapsed, and stayed down](busy-cell-collapses.md)
 - [With large rows written in many shards, some were neither moved nor parked](busy-shards-not-parked.md)
 - [The only voter that reached the last machine was replaced, and the shard died](carrier-replaced.md)
@@ -102,6 +102,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The simulation's check of expiry omitted the 50 ms that the manual allows](check-omits-a-believed-clock.md)
 - [The simulation's check of reach omitted a documented exception](check-omits-an-exception.md)
 - [The simulation expected a leader of a shard that rightly waited](checker-and-unwritten-shards.md)
+- [A child came back after a recovery had undone its split](child-of-an-undone-split.md)
 - [Large writes that contended for keys stopped the sweep](claims-starve-the-sweep.md)
 - [Many `CLIENT LIST`s kept new clients waiting](client-list-holds-up.md)
 - [Clocks that went back and were mended ended lifetimes early](clocks-back-then-mended.md)
@@ -111,6 +112,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [redis-py could not `publish()` on the cluster port](cluster-publish-refused.md)
 - [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
 - [`import --from` dropped white space beside a comma in a file's name](comma-in-file-name.md)
+- [A command that waited in its session outlasted its right](command-in-hand-outlasts-its-right.md)
 - [A transaction that committed as its shard parked kept its locks](commit-as-a-shard-parks.md)
 - [A confirmed transaction lost one shard's half](commit-drops-its-half.md)
 - [One `CONFIG GET` stalled a gateway's other clients](config-get-stalls-gateway.md)
@@ -119,6 +121,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
 - [The only new copy crashed, and lacked the writes that were confirmed during its fetch](copy-lacks-the-writes-of-its-fetch.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
+- [A chain that was cut short replaced the good certificate](cut-chain-replaces-the-certificate.md)
 - [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
 - [A cut-over passed over servers that did not answer](cut-over-passes-silent-servers.md)
 - [A cut-over brought back a large hash's expired fields](cut-over-revives-expired-fields.md)
@@ -150,12 +153,13 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
 - [A script across tags was never served while other fields of its hash expired](expiring-fields-across-tags.md)
 - [A write never ended while its hash's fields kept expiring](expiring-fields-starve.md)
-- [Expiry events waited for deletions, and for other shards](expiry-events-wait.md)
 - [An export could crash Redis 7.2](export-crashes-older-servers.md)
+- [`export` refused a recreated shard that had its keys back](export-refuses-a-refilled-shard.md)
 - [An export to `s3://` wrote a local folder](export-to-a-local-folder.md)
 - [Failed reads at a start deleted a node's data, and one bad sector set all of it aside](failed-reads-at-a-start.md)
 - [The retry of a failed `WATCH` ended in `EXECABORT`](failed-watch-outlives-retry.md)
 - [False alarms about its disk delayed a slow machine's verdict on its network](false-alarms-delay-slow.md)
+- [A move across cells told of a live key's expiry](false-expiry-across-cells.md)
 - [A far notice kept a machine empty after a near one was withdrawn](far-notice-sticks.md)
 - [A fence held up reads of other tags, and its own reads were slow to fail](fence-too-wide.md)
 - [Fenced machines that returned served old values and confirmed writes that vanished](fenced-cell-returns.md)
@@ -184,6 +188,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Commands across tags took a gateway to three times its memory](gateway-holds-images.md)
 - [`SCAN` and `DBSIZE` took a gateway past its memory](gateway-own-replies.md)
 - [The gateways' secret could change hidden rows, and take another's replies](gateways-secret-reached-too-far.md)
+- [A split that was given up left rows for good](given-up-split-leaks-rows.md)
 - [On GKE the chart's nodes were killed before they parked](gke-kills-after-15-s.md)
 - [Go client: a cancelled write overwrote a later one](go-client-cancel.md)
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](go-client-hold.md)
@@ -195,6 +200,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [In an upgrade from 0.7, a MULTI applied without its XADD](half-a-multi-in-an-upgrade.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
 - [A machine that waited for its cell blamed its seeds, and never joined if they went](held-machine-is-told-nothing.md)
+- [Messages that waited for their turn took ten times their memory](held-messages-take-too-much.md)
 - [Short of memory, a gateway started writes whose close was hidden](hidden-close-without-memory.md)
 - [The gateway's own token made plain commands fail or hang](hidden-token-refuses-commands.md)
 - [Shards were lost beside machines with a hint or a later notice](hinted-machines-take-nothing.md)
@@ -211,6 +217,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Backups and restores that spanned `recover` exited with 0, with keys missing](jobs-across-a-recovery.md)
 - [A brief jump of the clocks withdrew a notice for good](jump-ends-a-notice.md)
 - [A `keep` restore made a running `overwrite` skip its keys](keep-overtakes-overwrite.md)
+- [A shard parked on two voters without a tie-breaker](lagging-tie-breaker.md)
 - [A large command beside a long script took a small node past its memory](large-beside-script.md)
 - [An export in parts could replace a file](large-export-replaces-a-file.md)
 - [One large write on thin links stopped its shard for minutes](large-write-stops-shard.md)
@@ -224,26 +231,33 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
 - [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [The leader of a busy shard never handed over](leader-never-hands-over.md)
+- [A shard stayed on three voters beside learners that had caught up](learner-replaces-a-learner.md)
 - [Older, renewed and imported lifetimes had no timely event](lifetimes-without-alarms.md)
 - [A lifted fence returned at the source's restart](lifted-fence-returns.md)
 - [A transaction's locks counted against no limit](locks-take-no-room.md)
 - [A lost or stuck reader of the log stopped a cell](log-reader-gone.md)
 - [Other clients' unread replies blanked Django's sessions](lone-read-refused-for-memory.md)
+- [Twins stayed if their cell had no other machine](lone-twins.md)
 - [After one long wait, no node could start again](long-hold-stops-restart.md)
 - [A long pipeline hung for 31 s, and was cut](long-pipeline.md)
 - [Lookups of long members took a script past its limit](lookups-of-long-members.md)
 - [A transaction across tags was refused if it touched 130 members and then read the collection](lookups-then-a-scan.md)
 - [No log told of a notice, a loss or a drain](losses-unlogged.md)
+- [`recover` had no names for a cell that was lost just after its founding](lost-cell-loses-its-names.md)
 - [A damaged end of the manifest brought back an older replica, which voted](manifest-forgets-install.md)
 - [A pattern or key that is not UTF-8 was misread](match-binary-pattern.md)
+- [A mend that spanned a split changed the child's rows](mend-across-a-split.md)
 - [An MGET across shards gave nil for a key that existed](mget-misses-a-deletion.md)
 - [Plain MGETs took locks and failed, if anybody deleted other keys](mget-takes-locks.md)
+- [Machines that missed another cell's call for help fetched none of its shards](missed-tie-loses-a-shard.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Rails kept stale values](mset-across-tags.md)
 - [A new gateway did not use a voter in another cell](new-gateway-ignores-the-anchor.md)
 - [A change of leader in a wave stopped writes for a whole copy](new-leader-stops-writes.md)
+- [A child had no leader after a power loss just after its birth](new-member-bears-a-blank-child.md)
 - [New parents of the data directory were not synced](new-parents-unsynced.md)
 - [A new planner let a shard with two histories serve old values](new-planner-ends-a-halt.md)
+- [A cell was added beside cells with different times, and sessions ended](new-planner-forgets-the-times.md)
 - [A new planner let `trust-clocks` through just after a step back](new-planner-trusts-a-step-back.md)
 - [A new machine expired no key for its first 2 s](newcomer-expires-nothing.md)
 - [A newcomer took a waiter's job, and waiters got theirs out of order](newcomer-takes-a-waiters-job.md)
@@ -260,6 +274,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Two old disks from a time of parking revived their shards](old-disks-of-a-parked-shard.md)
 - [A script that published through a gateway of 0.8 closed the subscribers of new ones](old-gateways-script-closes-subscribers.md)
 - [In an upgrade, old gateways starved new ones on shared keys](old-gateways-starve-trains.md)
+- [A recovered shard never got its third voter](old-leader-blocks-a-recovery.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
 - [An old program's backup lacked tokens, and had wrong lifetimes](old-program-backs-up.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
@@ -272,6 +287,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A shard that is left with one pool keeps one copy](one-pool-keeps-one-copy.md)
 - [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](one-sided-secret.md)
+- [A link that failed one way just after a delay cost requests](one-way-cut-after-a-delay.md)
 - [The last writes died if a shard's only new copy crashed while it caught up](only-new-copy-crashes.md)
 - [After an orderly stop, shards with a majority stayed down](orderly-stop-then-zone.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
@@ -296,7 +312,9 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Probes of the disk made an emptied node's log grow](probes-grow-the-log.md)
 - [Promotions crowded a zone or a family](promotion-crowds.md)
 - [Pruning deleted strangers' folders, and running backups](prune-deletes-what-is-not-its-own.md)
+- [`prune` kept only a backup that lacked a file](prune-keeps-a-damaged-backup.md)
 - [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
+- [A queued `EVALSHA` was checked again as an `EVAL`](queued-evalsha-is-checked-as-eval.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
 - [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
@@ -306,6 +324,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [After a cell's loss, recover fenced only eight machines, and machines were wanted in a nameless pool](recover-fences-eight.md)
 - [`recover` fenced the machines that it told the operator to bring back](recover-fences-sound-copies.md)
 - [A shard rebuilt from a copy with a bad block stayed down](recover-from-bad-block.md)
+- [`recover` recreated a shard that a new machine held](recover-misses-newcomers.md)
 - [recover beside twins took the short log](recover-sees-one-twin.md)
 - [`recover` wiped an added cell that only the operator could not reach](recover-wipes-an-added-cell.md)
 - [`recover` deleted a shard's last copies for one bad block each](recover-wipes-damaged.md)
@@ -323,6 +342,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A rescue crawled on a path whose delay came and went](rescue-crawls-through-jitter.md)
 - [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
 - [Shards died or stayed parked beside idle machines of another cell](rescues-stop-at-the-border.md)
+- [The gateway misses some resent pipelines, and refuses some new ones](resends-are-misjudged.md)
 - [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
 - [Three fast clocks of eight expired a key early](restart-after-growth.md)
 - [A restart of a node whose disk another program filled stopped all new keys](restart-of-a-filled-node.md)
@@ -372,6 +392,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Given seeds of two clusters, a program took whichever answered first](seeds-of-two-clusters.md)
 - [An incremental backup inherited a damaged file, and exited with 0](series-inherits-damage.md)
 - [A replica that had been set aside bore a child without a vote](set-aside-parent-bears-a-blank-child.md)
+- [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
 - [A short stall ran BullMQ's jobs twice, and lost events of socket.io's sharded adapter](short-stall-reruns-and-drops.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
@@ -393,6 +414,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A machine that had been full was sent a shard again and again](spare-copy-given-up-again.md)
 - [One stale seed made recover roll back a healthy cluster](stale-seed-recover.md)
 - [A machine that was off during the upgrade lowered the format](stale-table-stops-transactions.md)
+- [A restore that had stalled undid later writes](stalled-restore-wakes.md)
 - [A standby made large writes miss their hold](standby-delays-large-writes.md)
 - [Building a standby filled the voters' disks](standby-fills-disk.md)
 - [A standby in a lost voter's pool kept its shard on four voters](standby-in-a-lost-voters-pool.md)
@@ -422,6 +444,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
 - [A long title in a password file was a password](title-is-a-password.md)
 - [A refusal used up a token](token-spent-by-a-refusal.md)
+- [An order across cells applied again at each repeat](token-takes-another-cells-time.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
 - [Four tools succeeded without a recreated shard's keys](tools-pass-over-a-recovery.md)
 - [A trace's `PREEMPTED` counted as stopped](trace-words.md)
@@ -441,6 +464,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A cell waited for ever for children that a recovery had undone](undone-child-in-another-cell.md)
 - [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
 - [Tokens outlasted their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
+- [A cut-over passed over a replica whose link was down](unlinked-replica-is-not-fenced.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](unmetered-parsing.md)
 - [On an unordered connection, a script with an undeclared key applied twice, or was never answered](unordered-script-runs-twice.md)
 - [A wrong --advertise blinded the status, which advised recover](unreachable-planner.md)
@@ -451,6 +475,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`UNSUBSCRIBE` ends before the events of confirmed writes have come](unsubscribe-hides-lost-events.md)
 - [An `UNSUBSCRIBE` beside a `SUBSCRIBE` put messages out of order](unsubscribe-reorders-a-tag.md)
 - [An upgrade ended before a new cell's nodes had their turn](upgrade-forgets-a-new-cell.md)
+- [A shard kept one voter in another cell for good](voter-never-comes-home.md)
 - [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
 - [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
@@ -466,9 +491,11 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`EXEC` ran though its commands found a watched key expired](watched-key-expires-in-exec.md)
 - [An overload of transactions collapsed a cell to zero, even if no two shared a key](wide-transactions-collapse.md)
 - [A write over many keys never ended while others wrote to some of them](wide-write-starves.md)
+- [After a power loss, shards waited for good for the former nodes of one wiped machine](wiped-machine-ends-no-wait.md)
 - [Connections without a password stopped those with one](without-password.md)
 - [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
 - [A backlog behind a worker's waiting write wedged its tag](workers-backlog-wedges-its-tag.md)
+- [A large `MULTI` on a worker's connection was tried for ever](workers-multi-never-ends.md)
 - [A pause of their gateway ended Celery's and RQ's workers](workers-quit-at-a-paused-gateway.md)
 - [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
 - [A write behind a waiting `UNSUBSCRIBE` overwrote a confirmed one, 20 s later](write-behind-unsubscribe-lands-late.md)

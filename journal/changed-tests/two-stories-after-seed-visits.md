@@ -4,5 +4,5 @@ That change gave every simulated run other random numbers, and was undone later.
 
 | Test | What was wrong | Now |
 |---|---|---|
-| `TestAnOrderlyStopOutlastsWhatACrashDoes` | It looked once, 10 s after the start, and met a handover of the lead. The shard had served for 9 s | It looks 20 ms earlier too, and a shard must have a leader at one of the two. The limit is the same |
+| `TestAnOrderlyStopOutlastsWhatACrashDoes` | It looked once, 10 s after the start, and met a handover of the lead. The shard had served for 9 s | It took either of two looks, until that change was undone. It has its old text again |
 | `TestAReplacedVoterStaysThoughTheLeaderHearsAFullMachine` | Its machine with room for one byte took the shard, which was empty, so the story found no voter to replace | It first writes a key. Its checks are the same |

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -35,15 +34,11 @@ func TestAnOrderlyStopOutlastsWhatACrashDoes(t *testing.T) {
 						for _, m := range w.machinesWhere(func(m *machine) bool { return !away(all, m) }) {
 							w.boot(m)
 						}
-						w.pass(10*time.Second - pollInterval)
-						isDown := func(shard cluster.ShardID) bool {
-							back := w.voters(shard)
-							return len(back) >= 3 && !slices.Contains(back, w.leader(shard))
-						}
-						down := slices.DeleteFunc(w.shards(), func(shard cluster.ShardID) bool { return !isDown(shard) })
-						w.pass(pollInterval) // one look may fall in a handover of the lead
-						if at := slices.IndexFunc(down, isDown); at >= 0 {
-							t.Errorf("shard %d stays down, though %v are back", down[at], w.voters(down[at]))
+						w.pass(10 * time.Second)
+						for _, shard := range w.shards() {
+							if back := w.voters(shard); len(back) >= 3 && !slices.Contains(back, w.leader(shard)) {
+								t.Errorf("shard %d stays down, though %v are back", shard, back)
+							}
 						}
 					})
 				})
