@@ -35,3 +35,16 @@ These loads have no scripts, events or faults. Each [bug's file](bugs/README.md)
 | Pipelined peak | 63,100 (59,500–68,100) | 49,700 (49,400–50,300) |
 
 The pipelined peak is 21% lower, and an operation of the main job takes about 5% more CPU. The second round is the likely cause of the first, but was not timed alone.
+
+## After the last fixes
+
+`05b804f7` ran in the same way. The processors waited 0.5 to 10 s in a run.
+
+| Median and range | `92107043` | `05b804f7` |
+|---|--:|--:|
+| p99 at 1,800 a second, ms | 2.05 (1.94–2.08) | 2.14 (2.03–2.14) |
+| CPU an operation there, µs | 592 (542–593) | 594 (564–645) |
+| Peak, a second | 65,500 (61,500–72,500) | 70,300 (62,800–72,800) |
+| Pipelined peak | 71,900 (68,900–74,400) | 51,800 (49,800–57,500) |
+
+The pipelined peak is 28% lower. The other ranges overlap.

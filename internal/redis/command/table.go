@@ -276,7 +276,7 @@ func table() []group {
 			def("echo", 2, 0, none, echo, "message", "Returns the message."),
 			def("select", 2, 0, none, selectDB, "db", "Chooses a database, from 0 to 15."),
 			def("client", -2, 0, none, nil, "ID | GETNAME | SETNAME name | SETINFO attribute value | INFO | LIST | TRACKING (OFF | ON OPTIN) | MAINT_NOTIFICATIONS (ON | OFF)", "Names or lists this gateway's connections."),
-			def("readonly", 1, 0, none, acknowledge, "", "Changes nothing: reads are never stale."),
+			def("readonly", 1, 0, none, acknowledge, "", "Changes nothing: there is no mode for stale reads."),
 			def("readwrite", 1, 0, none, acknowledge, "", "Changes nothing."),
 			def("reset", 1, 0, none, nil, "", "Returns the connection to its first state."),
 			def("quit", -1, 0, none, nil, "", "Closes the connection after earlier replies."),
