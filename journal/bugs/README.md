@@ -47,6 +47,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [TIME went back between scripts](script-time-goes-back.md)
+- [One shard stayed down after a rebuilt history was given up](shard-stays-down-after-two-histories.md)
 - [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
