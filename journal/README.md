@@ -179,6 +179,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The third release on separate machines](third-release-figures.md)
 - [What the fixes since `19472a2` cost in all](cost-of-the-fixes.md)
 - [What the fixes since 0.8 cost in all](cost-since-0.8.md)
+- [The fault checks after the last fixes](fault-checks-after-the-last-fixes.md)
 
 ## Structure
 

@@ -6,13 +6,18 @@
 |---|---|---|
 | Twelve, from `0b9cb8f1` to `f6c1b014` | 81,289 | 51 |
 | Fifteen, from `a5f2e37d` to `5e5d016c` | 40,989 | 6, of which one is not mended |
+| `55aa7961`, which has the last change of code | 30,000 | 4, none of them traced |
 
-No one commit has passed 30,000. The last, `5e5d016c`, passed 5,687. Seven earlier failures were on work that is gone, and cannot be replayed.
+No one commit has passed 30,000. Seven earlier failures were on work that is gone, and cannot be replayed.
 
 ## Still open
 
 | Seed | Commit | What failed | Cause |
 |---|---|---|---|
+| 17995283268955 | `55aa7961` | No leader | Not traced. After two losses of power and several wiped disks, all five voters run and are in doubt. It looks like the wait for half of one's own cell, below |
+| 17995283278360 | `55aa7961` | A shard parked needlessly | Not traced. It is a siege with little room on the disks, like two older seeds below |
+| 17995283271808 | `55aa7961` | A shard keeps a learner | Not traced. With little room, a move has not ended after two minutes. The shard has its five voters |
+| 17995283270905 | `55aa7961` | A standby stays though they are turned off | Not traced. The cluster had grown, and all on-demand machines were killed just before the command |
 | 17995126323524 | `397fcde5` | A lifetime ended early | [Nodes started on different times](lifetimes-end-early.md) |
 | 17995116786817, and 20270109119 from another sweep | `8833e7c7`, `5108876a` | No leader | Voters that lost power [wait for half of their own cell](orderly-reboot-waits-for-others.md). It listed 11 former nodes of wiped disks, or 14 lost machines, and none is given up while a shard has no leader |
 | 17995104061800, 17995107371392 | `0b9cb8f1`, `9b303327` | A shard parked needlessly | In the first, every machine has a notice, and disks are nearly full. A copy counts as spare only beside three voters without a notice, so nobody makes room. The second has nearly full disks too, and was not read further |
@@ -44,4 +49,4 @@ Each of these passes on its own commit with its fix, unless it says otherwise.
 
 Sweeps also found [a cell in two halves](rows-with-one-stamp.md), and [an election beside a recovery](shard-returns-beside-its-recovery.md). [Three seeds of 0.8](three-failing-seeds.md) have their own page.
 
-**Test.** Each linked page names its own. The wait for half of one's own cell, and needless parking on nearly full disks, have only these seeds.
+**Test.** Each linked page names its own. The wait for half of one's own cell, and needless parking on nearly full disks, have only these seeds. So do the learner and the standby that stay.
