@@ -48,6 +48,10 @@ const Format6 Format = 6
 //   - cells that say that they are in need, the ties between their clocks and the item for those in entries, and shards that move between founded cells
 const Format7 Format = 7
 
+// Format8 is the first format that release 0.9 (0165adb7) does not read. Whatever that release would
+// refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
+const Format8 Format = 8
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
