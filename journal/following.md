@@ -37,7 +37,7 @@ A queue for each shard would avoid that, but needs a watermark across them. Nobo
 
 ## Measured
 
-`RATE=50000 test/faults/follow_live.py`, on eight quiet cores that ran everything: ten nodes, two Valkeys 9.1, the load and the follower.
+`RATE=50000 test/faults/imports/follow_live.py`, on eight quiet cores that ran everything: ten nodes, two Valkeys 9.1, the load and the follower.
 Each run has three kills of the follower, a `FAILOVER`, two nodes leaving with notice while a third dies, and 8 shards splitting into about 28.
 The source took 50,700 to 50,900 writes a second. The judge is Valkey's own digest and the exact expiry of each of about 80,000 keys, on an export. All matched in every run that ended.
 

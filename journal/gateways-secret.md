@@ -28,4 +28,4 @@ A gateway with this secret then made 4,915 calls in two runs, through a frozen n
 ## Limits
 
 It can change all of clients' data, restore a backup, and overload nodes. It [once could do more](bugs/gateways-secret-reached-too-far.md).
-`test/mutants/access_test.go` plants the bugs, and `test/faults/granted_only.py` runs the commands. The simulation has no handshake, so it covers none of this.
+`test/mutants/access_test.go` plants the bugs, and `test/faults/access/granted_only.py` runs the commands. The simulation has no handshake, so it covers none of this.

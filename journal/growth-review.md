@@ -9,7 +9,7 @@ All ran on real processes: 5 to 18 nodes, shards that split at 0.03 to 0.3 MB, a
 |---|---|
 | [A wave with notice lost a cell's shards beside idle machines](bugs/notice-beside-a-small-cell.md) | Lost data |
 | [`recover` failed, or threw rows away, when its survivors had missed splits](bugs/recover-after-missed-splits.md) | Stuck, and a needless loss |
-| A cell that was drained left the cluster unhealthy for good (test/faults/emptied_cell.py) | Stuck |
+| A cell that was drained left the cluster unhealthy for good (test/faults/placement/emptied_cell.py) | Stuck |
 
 No story gave a wrong answer, or lost a key in a split itself.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Only a leader ordered copies, so a shard without a majority was never evacuated. With three voters killed and 30 s of notice for the other two, `recover` found no data at all,
-although three idle machines had run throughout (`test/faults/last_copies_leave.py`).
+although three idle machines had run throughout (`test/faults/waves/last_copies_leave.py`).
 
 The same gap made a guess dangerous. When every machine has a deadline, a shard can park on its last voters, which is right in a wave, or keep all five, which is right in a shutdown.
 The leader guessed from the gaps between deadlines, and a wave that was taken for a shutdown lost its cell's data (`wave_of_signals.py`).

@@ -3,7 +3,7 @@
 ## The problem
 
 Django's sessions take a failed read for a missing session, and phpredis returns `false`. So `NOTAPPLIED` became a blank cart: after 4 s of an outage,
-and under overload after 150 to 800 ms with no fault at all (`test/faults/django_blank_cart.py`, `django_blank_in_overload.py`).
+and under overload after 150 to 800 ms with no fault at all (`test/faults/libraries/django_blank_cart.py`, `django_blank_in_overload.py`).
 Any reply but the value is wrong for these libraries, and so is a closed connection. That leaves waiting.
 
 ## The rule

@@ -18,7 +18,7 @@ If it was the planner, the status advised a recovery. A model-made review of pub
 The default is 1280 bytes, the least that IPv6 allows, which datagrams keep to already. 1500 would save 1% more, and fail in the common tunnels.
 Loopback is left alone. `--mtu` raises it for a network that is known to be sound, or lowers it.
 
-**Result.** In `test/faults/large_packets_lost.py`, both as the fullest machine and as the planner, all 12 shards stay healthy with their standbys, a dead
+**Result.** In `test/faults/network/large_packets_lost.py`, both as the fullest machine and as the planner, all 12 shards stay healthy with their standbys, a dead
 machine is replaced, and none of 1,716 writes fails.
 
 **Cost.** One TCP stream through a 750 Mbit/s `tbf` queue with an MTU of 9001, on a busy machine, three runs each. CPU is that of both ends, in a Python script.

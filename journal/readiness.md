@@ -19,7 +19,7 @@ been healthy in one of them. It never asks again. The logic is `core/node/readin
 
 A node that its planner does not hear is not ready either. Otherwise a rollout of a wrong `--advertise` would go on until the cell ran out of pools.
 
-**Measured** with `test/faults/rollout_by_readiness.py`: six nodes, 24 shards, 12 s of copying a node, and a notice of 3 s.
+**Measured** with `test/faults/operating/rollout_by_readiness.py`: six nodes, 24 shards, 12 s of copying a node, and a notice of 3 s.
 
 | New nodes | Result |
 |---|---|

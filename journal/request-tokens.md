@@ -3,7 +3,7 @@
 ## The problem
 
 go-redis, ioredis, redis-py, Lettuce and redis-rb send a command again when its reply is lost. To a gateway that is a new command, so an `INCR` counts twice.
-In `test/faults/resent_orders.py`, four ioredis clients without tokens had 21 writes apply twice over 12 killed gateways. The gateway's own session numbers end at its edge, and die with it.
+In `test/faults/libraries/resent_orders.py`, four ioredis clients without tokens had 21 writes apply twice over 12 killed gateways. The gateway's own session numbers end at its edge, and die with it.
 
 ## Where the token goes
 

@@ -9,7 +9,7 @@ The machine's load was 90 to 320 on 32 cores, so it judged answers and not speed
 |---|---|---|
 | Work across tags | Five records of `cross_history.py`, of two minutes each. Followers were also cut off from the nodes but not from the gateways. Shards split in four, from 8 or 16 to as many as 173. Three had ticks, and lost and repeated datagrams | 331,138 requests, and no promise broken |
 | Plain commands and a connection's order | Two records of `history.py`: one with ticks and such datagrams, and one with failing gateways | 380,932 answered, and no promise broken |
-| One voter's word | `test/faults/stale_voter_across_tags.py`: 20 kinds of change behind a stale voter | Three runs of three. It fails if the second round is ignored |
+| One voter's word | `test/faults/transactions/stale_voter_across_tags.py`: 20 kinds of change behind a stale voter | Three runs of three. It fails if the second round is ignored |
 | Commits that name staged values | Transactions and scripts with values that name their keys, through splits, crashes of all nodes, a drain, `recover` and eight restores | About 13,000, with no wrong value. None was torn or lost in a restart or a backup |
 | The crew | Slow readers, half-closes, dripped input, resets, `QUIT`, blocking pops, subscribers and a drain, with every byte compared. With TLS, with ticks on one processor, and under the race detector | No wrong byte, race or leak. A drain answered every write that it applied. Two runs had timeouts, as one of `d081d96` did. Run in turn, neither build had any |
 | An anchor that is away | Eight waves. It returned before, during, after or never, on its own disk, an old one or none. Links were not limited | Every shard was healthy and anchored again without `recover`, and no write was lost |

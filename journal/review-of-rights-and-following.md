@@ -11,7 +11,7 @@ This review is model-made, by a tester that wrote none of the code. It used real
 | The gateways' secret shut an empty cluster with `--follow`, and ended a follow with `--abandon` | Those were ordinary writes | They need a flag that the transport refuses from that secret |
 | On a full cluster the follower showed only a rising lag | It retried in silence | It names the cause |
 
-`test/faults/follow_mistakes.py` and `granted_only.py` check the first three. Refusing the secret only in the command was rejected, since that binds no other program.
+`test/faults/imports/follow_mistakes.py` and `granted_only.py` check the first three. Refusing the secret only in the command was rejected, since that binds no other program.
 
 ## Left as it is
 

@@ -10,7 +10,7 @@ Model-made tests and readings left these leads. Those that showed a bug have a f
 | `RANDOMKEY` in a nearly empty database walks the others' keys | One key, beside 200,000 in database 0 | The key, in 0.19 s |
 | A script over keys that expire one after another never ends | 3,000 keys, of which one expired every 5 ms, beside other writes | Four of four, in 0.09 s each |
 | Scripts with undeclared keys in several tags never end | A sum of 2,000 keys in four tags, also while two were being written | 0.11 to 0.14 s. A chain of keys showed [a bug](bugs/guess-forgets-a-tag.md) |
-| `SCAN` of an empty database asks every shard in one call | `test/faults/scan_empty_database.py` | Eight calls |
+| `SCAN` of an empty database asks every shard in one call | `test/faults/commands/scan_empty_database.py` | Eight calls |
 | A second restore or import with `--existing overwrite` takes the sweep's work for a change | 2,120 keys, with 120 strings and hashes that expire whole or in part, and 50 s between the runs | Both second runs finished, with the right count |
 | `DBSIZE` differs from Valkey's | About 460 random pipelines in three databases, with keys and fields that expire | The same, once Valkey had reclaimed its expired fields. It is refused in `MULTI` and in scripts |
 | A sorted set's members count twice toward a script's 12 MiB | `ZRANGE` of all members, of 100 bytes each | 7 MB are served and 8 refused. Over ten sets or more they [do count twice](bugs/pops-across-tags.md) |

@@ -1,6 +1,6 @@
 # A restart took an added cell's anchors for good, and two cells' anchors filled the room for rescues
 
-**Found by** a model tester, with `test/faults/restart_strips_anchors.py` and `anchors_overfill.py`.
+**Found by** a model tester, with `test/faults/placement/restart_strips_anchors.py` and `anchors_overfill.py`.
 
 **How it showed.** After one restart of the on-demand node, 6 of 12 shards were anchored. When the spot machines then died, 91 of 200 keys were gone. In the second check anchors took 28 to 29 MB of 30.
 

@@ -1,6 +1,6 @@
 # A write that is on its way while a jump is mended can land after its `UNKNOWN`
 
-**Closed by** [running time](../running-time.md). No wall clock is left in a deadline. `test/faults/unknown_across_a_mending.py` passes. The rest is as it stood before.
+**Closed by** [running time](../running-time.md). No wall clock is left in a deadline. `test/faults/clocks/unknown_across_a_mending.py` passes. The rest is as it stood before.
 
 **Found by** a model's reading of [its own fix](attempt-outlasts-its-hold.md), and shown on real processes with stepped clocks.
 
@@ -15,4 +15,4 @@ a write that was sent 11.6 s after the mending landed late in 3 of 3 tries, and 
 
 **What is left to try.** Dates by each leader's own monotonic clock. A gateway would need a fresh reading before its first write to any leader, and after each change of leader.
 
-**Test.** `test/faults/unknown_across_a_mending.py`, which is expected to fail.
+**Test.** `test/faults/clocks/unknown_across_a_mending.py`, which is expected to fail.

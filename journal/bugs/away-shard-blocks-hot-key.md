@@ -8,4 +8,4 @@
 
 **Cost.** Each gateway still holds the key once, for 0.3 s.
 
-**Test.** `test/faults/away_shard_blocks_hot_key.py`.
+**Test.** `test/faults/transactions/away_shard_blocks_hot_key.py`.

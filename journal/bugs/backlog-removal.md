@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** `ZREMRANGEBYSCORE` of 160,000 members was refused, so a late clean-up never caught up. `16adb7a` took it (`test/faults/backlog_removal.py`).
+**How it showed.** `ZREMRANGEBYSCORE` of 160,000 members was refused, so a late clean-up never caught up. `16adb7a` took it (`test/faults/commands/backlog_removal.py`).
 
 **Cause.** Each member was a changed row, and a request may change 150,000.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A backup that begins in an outage, beside another backup, may begin again once more.
 
-**Test.** `TestNoSnapshotThatWasKeptForAnEarlierBackupIsTaken`, and `test/faults/backup_of_an_older_cut.py`.
+**Test.** `TestNoSnapshotThatWasKeptForAnEarlierBackupIsTaken`, and `test/faults/backups/backup_of_an_older_cut.py`.

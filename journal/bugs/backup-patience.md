@@ -1,6 +1,6 @@
 # A backup gave up on shards that served
 
-**Found by** a model-made test of backups, imports and upgrades (`test/faults/backup_busy_sources.py`, `test/faults/backup_two_outages.py`).
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/backups/backup_busy_sources.py`, `test/faults/backups/backup_two_outages.py`).
 
 **How it showed.** With `--parallel 32` on a healthy cluster, or after two outages that were each shorter than `--patience`, a backup lacked half of its shards.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** A pool and one machine that were lost during the copy took the majority (`test/faults/bad_block_then_pool.py`).
+**How it showed.** A pool and one machine that were lost during the copy took the majority (`test/faults/damage/bad_block_then_pool.py`).
 
 **Cause.** The rule for damaged replicas was older than standbys.
 

@@ -1,6 +1,6 @@
 # On a deep shared connection, bans began anew by themselves
 
-**Found by** `test/faults/ban_outlasts_failure.py`, on starved processors.
+**Found by** `test/faults/late_writes/ban_outlasts_failure.py`, on starved processors.
 
 **How it showed.** From 15 s to 30 s after a stall, `54dfc73` refused 961 to 4,460 writes for an earlier failure, in three of four runs. The rate fell slowly, and nothing else failed.
 

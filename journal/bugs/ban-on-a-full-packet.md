@@ -12,4 +12,4 @@
 
 **Cost.** The failure of such a write is answered up to 250 ms later. A pipeline loses its ban if the network holds it up for that long just where a packet and a command both end.
 
-**Test.** `TestAClientWhoseCommandsFillTheirPacketsRests`; `test/faults/ban_on_full_packet.py`.
+**Test.** `TestAClientWhoseCommandsFillTheirPacketsRests`; `test/faults/late_writes/ban_on_full_packet.py`.

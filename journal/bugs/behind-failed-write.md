@@ -9,8 +9,8 @@
 **Fix.** A failed write bans its tags on its connection (`conn/bans.go`). Just before its reply is written, the gateway notes how many bytes the kernel has received. The ban ends at the first read that begins past that, and at the start of a command.
 So a retry that was sent after reading the reply is served. On a blind connection the place is noted only once input is calm, and the reply waits up to 50 ms for that. A batch stops after a failed write across shards.
 
-**What the first fix broke.** A model-made test of it found that a shared connection with a standing backlog was never calm, so its bans lasted 15 s and more (`test/faults/ban_outlasts_failure.py`).
-The gateway now reads such a connection further ahead, until its client has no more to send, and keeps the pauses in what it has read. A failed lookup of a script also banned every tag, and now bans its own (`test/faults/script_lookup_bans_all.py`).
+**What the first fix broke.** A model-made test of it found that a shared connection with a standing backlog was never calm, so its bans lasted 15 s and more (`test/faults/late_writes/ban_outlasts_failure.py`).
+The gateway now reads such a connection further ahead, until its client has no more to send, and keeps the pauses in what it has read. A failed lookup of a script also banned every tag, and now bans its own (`test/faults/late_writes/script_lookup_bans_all.py`).
 
 **What else was tried.** Ending a ban at the first command that begins past its place, pause or none. `behind_failed_write.py` then lost a document in one run: its client had been held up in the middle of a `SET`, which was refused, and the `DEL` behind it was applied.
 The gateway cannot tell a pipeline that goes on after a pause from a client that has read the reply.
@@ -39,5 +39,5 @@ Valkey too runs a write behind one that it has refused (`behind_failed_write_as_
 A write that fails at once in a pipeline of 4 KiB or more is answered 250 ms later, as are the commands behind it, and up to 0.5 s later while input goes on. A lone command's failure does not wait.
 
 **Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`,
-`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`, `TestAClientRestsIfItIsIdleMostlyBetweenCommands`; `test/faults/behind_failed_write.py`, `behind_failed_write_on_a_link.py`, `ban_with_large_values.py`, `ban_with_values_in_pieces.py`.
+`TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`, `TestAClientRestsIfItIsIdleMostlyBetweenCommands`; `test/faults/late_writes/behind_failed_write.py`, `behind_failed_write_on_a_link.py`, `ban_with_large_values.py`, `ban_with_values_in_pieces.py`.
 `TestOpenBugAPauseInAPipelineEndsItsBan`, `TestOpenBugABanLastsOnASharedConnectionThatKeepsItsLinkBusy` and `ban_on_a_busy_link.py` show what is left.

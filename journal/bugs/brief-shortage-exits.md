@@ -1,6 +1,6 @@
 # A brief shortage at a merge ended the node with "a table is corrupt"
 
-**Found by** a model-made test of storage (`test/faults/brief_shortage_exits.py`).
+**Found by** a model-made test of storage (`test/faults/damage/brief_shortage_exits.py`).
 
 **How it showed.** The node exited with `compact rows: a table is corrupt` when its limit of open files was lowered for a moment.
 

@@ -13,4 +13,4 @@
 
 **Cost.** The wait and the refusals.
 
-**Test.** `test/faults/small_commands_wait_for_reserve.py`, which is expected to fail.
+**Test.** `test/faults/memory/small_commands_wait_for_reserve.py`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A script whose close was lost in the pause can take a job for a worker that has gone. BullMQ frees that when its lock ends, as on Valkey. Another program's script with a key `…:stalled`, from ioredis or node-redis, is treated the same.
 
-**Test.** `TestBullMQsWorkerGoesOnAtOnceAfterAPauseOfItsGateway` failed before. `test/faults/bullmq_reruns_after_a_paused_gateway.py`.
+**Test.** `TestBullMQsWorkerGoesOnAtOnceAfterAPauseOfItsGateway` failed before. `test/faults/workers/bullmq_reruns_after_a_paused_gateway.py`.

@@ -13,4 +13,4 @@ At `19472a2`, 2,060 nodes carried 300,000 operations a second, and answered noth
 
 **Cost.** The fourth promise needs spare processors.
 
-**Test.** `test/faults/busy_processor.py`, which is expected to fail. The full fleet needs hundreds of machines, and has no test. [One scenario](../full-fleet-late-packets.yaml) gave errors like its own in one run of two.
+**Test.** `test/faults/memory/busy_processor.py`, which is expected to fail. The full fleet needs hundreds of machines, and has no test. [One scenario](../full-fleet-late-packets.yaml) gave errors like its own in one run of two.

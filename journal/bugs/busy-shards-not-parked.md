@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the fixes to replication. It is what [overload-not-parked](overload-not-parked.md) left.
 
-**How it showed.** Sixteen clients repeated a `COPY` of 4 MB on links of 100 Mbit/s, and three of five spot machines got 30 s of notice. Two or three of 16 shards lost their majority (`test/faults/busy_shards_not_parked.py`).
+**How it showed.** Sixteen clients repeated a `COPY` of 4 MB on links of 100 Mbit/s, and three of five spot machines got 30 s of notice. Two or three of 16 shards lost their majority (`test/faults/waves/busy_shards_not_parked.py`).
 
 **Cause.** Each leader bounded only its own queue, which is empty once its three quickest voters have an entry. A node's shards together kept up to 50 MB on their way, each to four others.
 Copies crawled, commits took so long that leaders stepped down, and their successors found followers that needed snapshots.

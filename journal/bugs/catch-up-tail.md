@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** They took 52 s, where 10 were meant (`test/faults/catch_up_tail.py`). That check now takes 15 s.
+**How it showed.** They took 52 s, where 10 were meant (`test/faults/network/catch_up_tail.py`). That check now takes 15 s.
 
 **Cause.** The pace was a tenth of what was left, so it fell as they went.
 

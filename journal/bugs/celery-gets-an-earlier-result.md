@@ -19,4 +19,4 @@ The date counts only if the recall came within a second, since a stall may have 
 
 **Still open.** A process that has not been sent the earlier result gets it, if it is under a second old or not in JSON. Any process may in a stall, as it would from Valkey after a lost connection.
 
-**Test.** `TestCeleryGetsNoResultOfAnEarlierRun` failed before. `test/faults/celery_gets_the_last_runs_result.py`. `TestOpenBugCeleryGetsARecentResultOfAnEarlierRun` shows what is left.
+**Test.** `TestCeleryGetsNoResultOfAnEarlierRun` failed before. `test/faults/workers/celery_gets_the_last_runs_result.py`. `TestOpenBugCeleryGetsARecentResultOfAnEarlierRun` shows what is left.

@@ -10,4 +10,4 @@
 
 **Cost.** The client no longer learns that a write has not applied. One that resends after a lost connection can apply a write twice, as after `SIGKILL`. A job that is in hand fares as when a Valkey is killed.
 
-**Test.** `TestAStoppingGatewayGivesAWorkerItsRepliesAndThenACloseButNoError` and `test/faults/celery_quits_at_a_stopping_gateway.py`. Both failed before the fix.
+**Test.** `TestAStoppingGatewayGivesAWorkerItsRepliesAndThenACloseButNoError` and `test/faults/workers/celery_quits_at_a_stopping_gateway.py`. Both failed before the fix.

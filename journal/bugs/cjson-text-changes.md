@@ -1,6 +1,6 @@
 # `cjson.encode` gives another text than Valkey and release `16adb7a` (a term)
 
-**Found by** a model-made test of the documented limits (`test/faults/cjson_text_changes.py`).
+**Found by** a model-made test of the documented limits (`test/faults/commands/cjson_text_changes.py`).
 
 **How it showed.** A script added `cjson.encode({sku='tea', qty=2, price=350})` to a set. Another named the fields in another order, and `SREM` missed. So did the very same script, on a member that `16adb7a` had stored.
 

@@ -32,7 +32,7 @@ Its witnesses include the machines that have stopped since its own signal, so a 
 
 | Remedy | Why not |
 |---|---|
-| Give up the mark at every stop, for witnesses that have stopped too | That drops the premise. A cell that is stopped and started without one zone then stays down, as `test/faults/stop_all_then_zone.py` once showed. So does the third of three voters after a restart, since it cannot tell stopped machines from dead ones |
+| Give up the mark at every stop, for witnesses that have stopped too | That drops the premise. A cell that is stopped and started without one zone then stays down, as `test/faults/stops/stop_all_then_zone.py` once showed. So does the third of three voters after a restart, since it cannot tell stopped machines from dead ones |
 | Keep both, and have a start on the mark tell a few witnesses, and one without it ask nearly all | It also drops the premise, though it would outlast a zone in a cell of six to eight. In one of five the two sets cannot share two witnesses |
 | A farewell, so that A and B know that E cannot count without them | The only one that costs no other run, and it mends only the fourth row. It is a new case in which two doubtful voters count, on the word of others, and was judged too great a risk to writes for that |
 
@@ -48,5 +48,5 @@ Keeping the mark also if some of the four had stopped before the node's own sign
 
 **Cost.** After `SIGTERM` and a reboot, a cell of five needs all five back, as after a power loss. That is probably the likelier of the two cases. A cell that is down to three needs all, with or without a reboot, and so is still worse than after a crash: without records it would never elect after a reboot.
 
-**Test.** `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/six_stop_then_loss.py` and `five_stop_then_zone.py`. `TestAShutdownOfFiveIsNoWorseThanACrash` failed before the undoing, and has a planted bug. A first form of the first test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
+**Test.** `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/stops/six_stop_then_loss.py` and `five_stop_then_zone.py`. `TestAShutdownOfFiveIsNoWorseThanACrash` failed before the undoing, and has a planted bug. A first form of the first test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
 `TestOpenBugFourOfFiveWaitAfterAShutdownAndAReboot`, `TestOpenBugTheLastFiveOfALargerShutdownWaitAfterARebootAndALoss`, `clean_stop_then_loss.py`, `slow_shutdown_of_six_counts_as_a_crash.py` and `stops_in_turn_then_loss.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".

@@ -18,9 +18,9 @@ The step may have been a correction, so `spotkv trust-clocks` now lowers the cei
 | Do so only for some minutes | Moves the loss to a longer incident |
 
 **What the fix broke.** Two model-made tests of it trusted the clocks at once, as the status advised. That ended the alert and the running time for deadlines, while each shard's own time still stood where the clocks had left it.
-Locks of 2 s lasted 51 s, and 11 of 40 writes landed after their `UNKNOWN` (`test/faults/unknown_after_step_back.py`). The command now refuses until the clocks have made up the step.
+Locks of 2 s lasted 51 s, and 11 of 40 writes landed after their `UNKNOWN` (`test/faults/clocks/unknown_after_step_back.py`). The command now refuses until the clocks have made up the step.
 
 **Cost.** After a true correction backward of over a second, new lifetimes last that much longer until an operator acts, which is possible only after as long as the step. Before, that ended by itself after as long as the step. Pings and pongs gain a field, and stored bytes do not change.
 A node of an earlier release keeps its high ceiling, which the others ignore once an operator has acted.
 
-**Test.** `TestClocksThatGoBackAndAreMendedExpireNoKeyEarly`, `TestClocksThatWentBackRightlyCountOnceTheyAreTrusted`, `TestADeadlinePassesThoughTheClocksHaveGoneBack`, and `test/faults/clocks_back_then_mended.py`.
+**Test.** `TestClocksThatGoBackAndAreMendedExpireNoKeyEarly`, `TestClocksThatWentBackRightlyCountOnceTheyAreTrusted`, `TestADeadlinePassesThoughTheClocksHaveGoneBack`, and `test/faults/clocks/clocks_back_then_mended.py`.

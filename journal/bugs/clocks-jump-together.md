@@ -21,7 +21,7 @@ so `spotkv trust-clocks` says which it was. Linux counts a suspend in `CLOCK_BOO
 | Add the suspends to the raw count for all purposes | The count is sampled, so a reading taken just after waking would later look as far ahead as the suspend was long |
 
 **What failed.** The first form set the ceiling once, from the agreed time. A model-made test of the fix started a whole cell while frames were 2.5 s late, and locks then lasted 1.5 s too long
-for most of an hour (`test/faults/late_start_holds_expiry.py`). The agreed time may now rise freely to what the node's own clock said at that start (`TestFramesThatWereLateAtAStartAreNoJump`).
+for most of an hour (`test/faults/clocks/late_start_holds_expiry.py`). The agreed time may now rise freely to what the node's own clock said at that start (`TestFramesThatWereLateAtAStartAreNoJump`).
 
 **Cost.** After a true correction of over a second, or a hypervisor's pause of every machine, keys expire late and `TIME` is behind until the operator acts. Locks that are taken while clocks are wrongly ahead
 last that much longer, as they did before. A node that is held back sends up to ten pings a second. Pings and pongs gain a field, and stored bytes do not change. A leader of an older release still expires by the clocks.

@@ -11,4 +11,4 @@ Fencing all tags at once was weighed: every other client would wait behind each 
 
 **Cost.** In a pipeline of megabytes, such scripts are worked out two or three times. The time was not measured.
 
-**Test.** `TestAScriptWhoseCloseIsHiddenDoesNotStrayOverALaterWrite`; `test/faults/closed_pipeline_of_scripts_lands_late.py`.
+**Test.** `TestAScriptWhoseCloseIsHiddenDoesNotStrayOverALaterWrite`; `test/faults/late_writes/closed_pipeline_of_scripts_lands_late.py`.

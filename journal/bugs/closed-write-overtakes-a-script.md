@@ -13,4 +13,4 @@ If so the attempt ends, and the request waits with no lock until the fence is li
 
 **Cost.** Such a script waits, within its hold, and is worked out again. Without a fence there is one atomic load for each command.
 
-**Test.** `TestAClosedConnectionsWriteDoesNotLandAfterAScriptThatStraysToItsKey`; `test/faults/closed_write_overtakes_a_script.py`.
+**Test.** `TestAClosedConnectionsWriteDoesNotLandAfterAScriptThatStraysToItsKey`; `test/faults/late_writes/closed_write_overtakes_a_script.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Scripts are looked up for 2.5 s, where it was 4.
 
-**Test.** `TestWritesAreAnsweredWithinOneHold`; `test/faults/cold_script_waits.py`.
+**Test.** `TestWritesAreAnsweredWithinOneHold`; `test/faults/commands/cold_script_waits.py`.

@@ -1,6 +1,6 @@
 # `import --from` dropped white space beside a comma in a file's name
 
-**Found by** a model-made test of the operator's tools (`test/faults/comma_in_file_name.py`).
+**Found by** a model-made test of the operator's tools (`test/faults/imports/comma_in_file_name.py`).
 
 **How it showed.** `--from "dump Jan 5, 2027.rdb"` looked for `dump Jan 5,2027.rdb`.
 

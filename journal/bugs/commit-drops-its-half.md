@@ -20,5 +20,5 @@ Restores, the follower, subscriptions and checks of versions were read for the s
 
 **Cost.** A transaction across shards reaches the limit of 24 MiB sooner by 31 bytes for each alarm. A commit that failed every time would keep its keys locked for good, where it used to lose them. Speed was not measured.
 
-**Test.** `TestACommitThatFailsKeepsItsLocksAndIsTriedAgain`, `TestASweepThatPanicsIsTriedAgain`, `TestWhatIsPreparedCommitsWithinTheLimits` and `TestACommitIsHeldToNoLimit`, with the plants of `TestIgnoredFailureMutants`; `test/faults/commit_drops_its_half.py`.
+**Test.** `TestACommitThatFailsKeepsItsLocksAndIsTriedAgain`, `TestASweepThatPanicsIsTriedAgain`, `TestWhatIsPreparedCommitsWithinTheLimits` and `TestACommitIsHeldToNoLimit`, with the plants of `TestIgnoredFailureMutants`; `test/faults/pubsub/commit_drops_its_half.py`.
 That check held in 2 of 10 runs with the fix. The other 8 had no verdict: on a crowded machine its transactions outlasted the hold, as they did in 3 of 3 runs of 0.8 beside them.

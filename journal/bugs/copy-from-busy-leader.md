@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of replication and membership.
 
-**How it showed.** Writers filled a leader's link, and the one free machine was in its zone. A doomed voter of a 2 MB shard was replaced 34 to 66 s after its notice of 30 s (`test/faults/copy_from_busy_leader.py`).
+**How it showed.** Writers filled a leader's link, and the one free machine was in its zone. A doomed voter of a 2 MB shard was replaced 34 to 66 s after its notice of 30 s (`test/faults/waves/copy_from_busy_leader.py`).
 
 **Cause.** A source was chosen by its zone alone, and a snapshot gives way to the queue on its link.
 

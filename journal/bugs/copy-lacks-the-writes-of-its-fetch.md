@@ -1,6 +1,6 @@
 # The only new copy crashed, and lacked the writes that were confirmed during its fetch
 
-**Found by** reading. A model tester then showed it on real processes, with `test/faults/d1_only_new_copy_crashes.py`.
+**Found by** reading. A model tester then showed it on real processes, with `test/faults/waves/d1_only_new_copy_crashes.py`.
 
 **How it showed.** All five voters had notice. The one machine that stayed was killed just after it had stored its copy. `recover` lacked 335 of the 343 writes that were confirmed during the notice.
 

@@ -32,5 +32,5 @@ Two leads were not reproduced: errands that reach a former self, and a child tha
 
 **Cost.** About five bytes on each message of a shard that has been revived, and about ten more for each revival. A replica that missed a revival waits 10 s if a member may have a twin.
 
-**Test.** `TestACopyOfAWholeCellGivesWayOnContact`, whose first three stories failed in 39 of 48 runs before. It catches the plant "a replica acts on any history's messages" only by chance, in 2 of 180 runs with visits in turn, so `TestAReplicaFollowsNoLeaderOfAnotherHistory` does that. `test/faults/copy_of_a_whole_cell.py` had 70,632 stale reads before, and none in seven runs after.
+**Test.** `TestACopyOfAWholeCellGivesWayOnContact`, whose first three stories failed in 39 of 48 runs before. It catches the plant "a replica acts on any history's messages" only by chance, in 2 of 180 runs with visits in turn, so `TestAReplicaFollowsNoLeaderOfAnotherHistory` does that. `test/faults/copies/copy_of_a_whole_cell.py` had 70,632 stale reads before, and none in seven runs after.
 `TestOpenBugASeedCanGoUnvisitedForMinutes` passes with visits in turn.

@@ -13,4 +13,4 @@
 **Cost.** A node says so only from format 5 on, since earlier releases would not heed it. A planner's restart now always changes the planner twice, and after a whole cell has restarted it may change a few times.
 A node that loses its directory at each crash joins as a new one, and is not ranked lower.
 
-**Test.** `TestANodeThatKeepsRestartingDoesNotPlan` in `internal/core/node`, and `test/faults/crash_looping_planner.py`.
+**Test.** `TestANodeThatKeepsRestartingDoesNotPlan` in `internal/core/node`, and `test/faults/placement/crash_looping_planner.py`.

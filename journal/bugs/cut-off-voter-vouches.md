@@ -12,4 +12,4 @@
 
 **Cost.** The operator must turn off the machines that a recovery gives up.
 
-**Test.** `test/faults/cut_off_voter_vouches.py`.
+**Test.** `test/faults/recover/cut_off_voter_vouches.py`.

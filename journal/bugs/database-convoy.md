@@ -1,6 +1,6 @@
 # In databases 1 to 15, a long script held up its shard's new keys
 
-**Found by** a model-made check of recorded histories (`test/faults/database_convoy.py`).
+**Found by** a model-made check of recorded histories (`test/faults/commands/database_convoy.py`).
 
 **How it showed.** Beside scripts of 0.1 s that each stored a new key, writes that made unrelated keys had a p90 of 94 to 123 ms, against 10 ms for overwrites. Database 0 did not show it.
 

@@ -13,4 +13,4 @@ A fast one outlived its notice, and withdrew it before the real deadline. The si
 
 **Cost.** A fast machine hands over early, as before. On a slow one a false alarm lasts longer by the clock's error, unless the cloud withdraws it. A hint of maintenance still goes by the machine's clock.
 
-**Test.** `TestADatedNoticeIsHeededOnAWrongClock` and `test/faults/slow_clock_not_parked.py`.
+**Test.** `TestADatedNoticeIsHeededOnAWrongClock` and `test/faults/clocks/slow_clock_not_parked.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** After half of a cell was lost and the rest restarted, a lock of 1 s lasted 21 s (`test/faults/half_gone.py`).
+**How it showed.** After half of a cell was lost and the rest restarted, a lock of 1 s lasted 21 s (`test/faults/stops/half_gone.py`).
 
 **Cause.** The dead were kept for as long as they were half of the table, so no node heard a majority of clocks again.
 

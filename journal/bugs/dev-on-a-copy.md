@@ -12,4 +12,4 @@
 
 **A regression.** The secret was kept in a temporary directory, so `dev --dir` no longer started on a machine without one. There it now goes into a directory of its own within `--dir`, which only a killed process leaves behind (`TestDevWithADirectoryNeedsNoTemporaryOne`).
 
-**Test.** `TestDevsNodesAnswerOnlyTheirOwnProcess`, `TestDevDoesNotStartEmptyOnGarbledFiles` and `test/faults/dev_copy_breaks_original.py`.
+**Test.** `TestDevsNodesAnswerOnlyTheirOwnProcess`, `TestDevDoesNotStartEmptyOnGarbledFiles` and `test/faults/copies/dev_copy_breaks_original.py`.

@@ -1,6 +1,6 @@
 # A node whose directory was deleted confirmed writes
 
-**Found by** a model-made test that followed a public report on another store (`test/faults/directory_deleted.py`).
+**Found by** a model-made test that followed a public report on another store (`test/faults/damage/directory_deleted.py`).
 
 **How it showed.** Half a minute after a voter's directory was deleted its shard was healthy, and a write was confirmed that only two machines had in a file.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** One hang cost a copy of all that the machine held (`test/faults/disk_hiccup.py`).
+**How it showed.** One hang cost a copy of all that the machine held (`test/faults/damage/disk_hiccup.py`).
 
 **Cause.** An ailing machine counted as one that leaves for good.
 

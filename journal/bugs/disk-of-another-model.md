@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of clients and connectors, with imitations of the disk tools.
 
-**How it showed.** With `DISK_MODEL=nvme_card`, a blank disk of the model `nvme_card-pd` was formatted and used, and the local SSD was not (`test/faults/disk_model.py`).
+**How it showed.** With `DISK_MODEL=nvme_card`, a blank disk of the model `nvme_card-pd` was formatted and used, and the local SSD was not (`test/faults/operating/disk_model.py`).
 
 **Cause.** The model was looked for as a substring of the whole line of `lsblk`, the device's name included.
 

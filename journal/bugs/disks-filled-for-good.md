@@ -1,6 +1,6 @@
 # Overwrites or a bulk load filled every disk for good
 
-**Found by** a model-made test of storage (`test/faults/overwrites_fill_disk.py`, `test/faults/load_fills_disk.py`).
+**Found by** a model-made test of storage (`test/faults/space/overwrites_fill_disk.py`, `test/faults/space/load_fills_disk.py`).
 
 **How it showed.** A full cluster took 60 to 130 MiB of overwrites, and then had no free byte. Every shard was down, `DEL` failed, and new machines did not help.
 A bulk load alone did the same to single nodes whose disks were only two thirds data.
@@ -22,7 +22,7 @@ A bulk load alone did the same to single nodes whose disks were only two thirds 
 - Checkpoints wait for merges only while there are some.
 
 **What else was tried.** At first every row that a command across tags put counted as stored, and so did the removal of a field by a lifetime that had passed.
-A model-made test of the fix (`test/faults/choked_refuses_removals.py`) found those removals refused. Staged changes now carry the figure.
+A model-made test of the fix (`test/faults/space/choked_refuses_removals.py`) found those removals refused. Staged changes now carry the figure.
 The reserve file is still given up only for a drop: a checkpoint would use it up, and then no replica could be deleted.
 
 **Cost.** A disk holds about 3% less. A choked machine refuses overwrites and new lifetimes, which a full one takes. Leaders of earlier releases ignore that state.

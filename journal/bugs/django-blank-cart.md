@@ -8,6 +8,6 @@
 
 **Fix.** None it is: [a read that is alone on its connection waits](../lone-reads-wait.md) for as long as its client does.
 
-**What is left.** The library does the same with its own timeout, or with a gateway that dies. It does so on Valkey too (`test/faults/libraries_as_on_valkey.py`).
+**What is left.** The library does the same with its own timeout, or with a gateway that dies. It does so on Valkey too (`test/faults/libraries/libraries_as_on_valkey.py`).
 
-**Test.** `TestALoneReadOutlastsAnOutageOrOverload`; `test/faults/django_blank_cart.py` and `django_blank_in_overload.py`.
+**Test.** `TestALoneReadOutlastsAnOutageOrOverload`; `test/faults/libraries/django_blank_cart.py` and `django_blank_in_overload.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A gateway with such idle clients takes a second longer to stop.
 
-**Test.** `TestAStoppingGatewayClosesRedisPyBehindAReply`; `test/faults/django_blanks_at_sigterm.py`.
+**Test.** `TestAStoppingGatewayClosesRedisPyBehindAReply`; `test/faults/libraries/django_blanks_at_sigterm.py`.

@@ -10,8 +10,8 @@
 
 | Subject | What holds | By |
 |---|---|---|
-| p99 under 50 ms | It stays the promise, and busy processors [break it](busy-processors.md) | `test/faults/busy_processor.py` |
-| A write that was given up | It never lands later through the same gateway, once its close has arrived | `test/faults/close_held_back.py` |
+| p99 under 50 ms | It stays the promise, and busy processors [break it](busy-processors.md) | `test/faults/memory/busy_processor.py` |
+| A write that was given up | It never lands later through the same gateway, once its close has arrived | `test/faults/late_writes/close_held_back.py` |
 | Lines with `#` | They are skipped in a secret file, and are passwords in a password file | `transport/secret.go` |
 | A failed backup's place | It is used afresh, unless the backup is partial | `startManifest` |
 | A full machine | A standby there refuses no write | The story `standby_on_a_full_machine` |

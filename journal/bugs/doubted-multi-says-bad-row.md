@@ -8,4 +8,4 @@
 
 **Fix.** A record in doubt is replayed as it is. If only the second record is in doubt, the repeat gets the same error.
 
-**Test.** `TestTheRepeatOfATransactionInDoubtSaysSo`; `test/faults/doubted_multi_says_bad_row.py`.
+**Test.** `TestTheRepeatOfATransactionInDoubtSaysSo`; `test/faults/backups/doubted_multi_says_bad_row.py`.

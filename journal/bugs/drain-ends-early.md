@@ -10,4 +10,4 @@
 
 **Cost.** It waits until removed replicas are dropped. Among several cells it needs a way to the machine.
 
-**Test.** `TestDrainWaitsForReplicasThatThePlannerDoesNotCount`, and `test/faults/drain_ends_early.py`.
+**Test.** `TestDrainWaitsForReplicasThatThePlannerDoesNotCount`, and `test/faults/placement/drain_ends_early.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a drain does not end until the operator gives the copy up. In a cell that has had a recovery, any drain also waits for the machine's report that its replicas are deleted.
 
-**Test.** `TestTheStatusCountsTheCopiesThatARecoveryNeverSaw` in `internal/core/planner`, and `test/faults/two_histories_without_a_leader.py`.
+**Test.** `TestTheStatusCountsTheCopiesThatARecoveryNeverSaw` in `internal/core/planner`, and `test/faults/copies/two_histories_without_a_leader.py`.

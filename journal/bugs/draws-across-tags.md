@@ -15,4 +15,4 @@ The script now takes 0.04 s, and the test's draw moves under 1 MB.
 
 **Cost.** Such a loop may take twice the calls, for a tenth of the bytes.
 
-**Test.** `TestADrawFromALargeSetOrHashTakesFewRounds`; `test/faults/draws_across_tags.py`.
+**Test.** `TestADrawFromALargeSetOrHashTakesFewRounds`; `test/faults/transactions/draws_across_tags.py`.

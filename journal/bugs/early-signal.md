@@ -14,4 +14,4 @@
 **What is left.** Go's runtime starts before any package. On a machine with a load of 70, `SIGHUP` still killed up to 2 ms after the start, and `SIGUSR1` was lost up to 6 ms after it.
 Under systemd the first costs a second, and the second waits out `TimeoutStopSec`. Neither loses data.
 
-**Test.** `test/faults/early_signal.py`. `first_instant_signal.py` shows what is left, and is expected to fail.
+**Test.** `test/faults/stops/early_signal.py`. `first_instant_signal.py` shows what is left, and is expected to fail.

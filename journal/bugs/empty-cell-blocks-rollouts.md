@@ -12,4 +12,4 @@
 
 **Cost.** One hash or two for each shard in a status. A planner of 0.8 sends no fingerprint, so a node then waits as before.
 
-**Test.** `TestASilentCellIsPassedOnlyIfTheOthersHaveEveryHash`, and `test/faults/empty_cell_blocks_rollouts.py`.
+**Test.** `TestASilentCellIsPassedOnlyIfTheOthersHaveEveryHash`, and `test/faults/operating/empty_cell_blocks_rollouts.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** `recover` inspects the other cells' machines once. Nodes of 0.8 neither tell nor take the setting in a recovery.
 
-**Test.** `TestARebuiltShardGetsTheLatestEventSettingOfAnyCell`, `TestOnlyANewClusterGetsTheBackupsEventSetting`, and the case `setting` of `test/faults/events_after_recover.py`.
+**Test.** `TestARebuiltShardGetsTheLatestEventSettingOfAnyCell`, `TestOnlyANewClusterGetsTheBackupsEventSetting`, and the case `setting` of `test/faults/pubsub/events_after_recover.py`.

@@ -14,4 +14,4 @@ A leader of 0.8 would begin such an entry again, and publish its start twice. So
 
 **Cost.** Those events are now worked off and not dropped, so later ones wait for them. Below format 7 one large entry beside many patterns holds the node's large lane for as long as it takes. Neither was measured.
 
-**Test.** `TestAParcelThatFailsGetsNoReceipt`, `TestEachEventIsPublishedOnceBesideManyPatterns`; `test/faults/events_lost_beside_patterns.py`.
+**Test.** `TestAParcelThatFailsGetsNoReceipt`, `TestEachEventIsPublishedOnceBesideManyPatterns`; `test/faults/pubsub/events_lost_beside_patterns.py`.

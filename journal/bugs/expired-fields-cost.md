@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** `HSCAN` met the limit on work among expired fields (`test/faults/scan_expired_fields.py`).
+**How it showed.** `HSCAN` met the limit on work among expired fields (`test/faults/commands/scan_expired_fields.py`).
 
 **Cause.** Until the sweep removes them they are rows, which a read had to pass.
 

@@ -13,6 +13,6 @@
 **Cost.** Such a write also does that much of the sweep's work. If it has to remove tens of thousands of tiny fields, it can meet the limit on work in place of the limit on size.
 
 **Across tags.** A script that added 1.8 MB to such a hash ran out of time, since each round found only a few of the fields to remove.
-It now [runs at the hash's shard](../beside-the-data.md) (`test/faults/full_hash_script_across_tags.py`).
+It now [runs at the hash's shard](../beside-the-data.md) (`test/faults/transactions/full_hash_script_across_tags.py`).
 
-**Test.** `TestExpiredFieldsDoNotFillAHash`, and `test/faults/expired_fields_fill_a_hash.py`.
+**Test.** `TestExpiredFieldsDoNotFillAHash`, and `test/faults/commands/expired_fields_fill_a_hash.py`.

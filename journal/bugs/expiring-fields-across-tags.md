@@ -12,4 +12,4 @@
 
 **Cost.** One more round, only where the attempt used to be repeated. It asks again and again, for up to 250 ms, while a leader's clock is behind.
 
-**Test.** `TestAScriptIsServedWhileOtherFieldsExpire`, and `test/faults/expiring_fields_across_zones.py`.
+**Test.** `TestAScriptIsServedWhileOtherFieldsExpire`, and `test/faults/transactions/expiring_fields_across_zones.py`.

@@ -3,7 +3,7 @@
 **Found by** three model-made tests: of recorded histories, of what a Redis client sees, and of stress.
 
 **How it showed.** While a field of a hash expired every 5 ms, and other keys of the shard were written, an `HSET` of 5,000 fields or a script of some tens of milliseconds
-got `UNKNOWN` every time (`test/faults/expiring_fields_starve.py`). Many keys of one tag that expire in turn did the same.
+got `UNKNOWN` every time (`test/faults/commands/expiring_fields_starve.py`). Many keys of one tag that expire in turn did the same.
 
 **Cause.** A worker's write is thrown away if the log's time has passed an expiry that it took for the future, since a reader may have been told of it. Every write moves the log's time.
 So a job that lasts longer than the gap between two expiries always lost, and no latch helped.

@@ -13,4 +13,4 @@ An export to S3 is made in a temporary file, and uploaded as a backup's files ar
 
 **Cost.** An export to S3 needs its whole size in `TMPDIR`. One of over 5 GB goes in parts, which cannot be made on condition that the name is free: that is checked only before it starts.
 
-**Test.** `TestOnlyALocalPathIsTakenForOne`, `TestBadPlaces`, `TestAnExportGoesToItsBucketAndReplacesNothing` and `test/faults/export_to_bucket.py`.
+**Test.** `TestOnlyALocalPathIsTakenForOne`, `TestBadPlaces`, `TestAnExportGoesToItsBucketAndReplacesNothing` and `test/faults/backups/export_to_bucket.py`.

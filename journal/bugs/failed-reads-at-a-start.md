@@ -1,6 +1,6 @@
 # Failed reads at a start deleted a node's data, and one bad sector set all of it aside
 
-**Found by** model-made tests of power cuts and of storage (`test/faults/second_set_aside.py`, `test/faults/bad_sector_in_log.py`).
+**Found by** model-made tests of power cuts and of storage (`test/faults/damage/second_set_aside.py`, `test/faults/damage/bad_sector_in_log.py`).
 
 **How it showed.** With reads failing for one second, all five nodes set their data aside twice, and the second time deleted the first. Separately, one unreadable
 sector in an unused log segment made a node start afresh.
@@ -11,7 +11,7 @@ sector in an unused log segment made a node start afresh.
 A log segment that stays unreadable is read block by block and replaced by what was read, so that a lost batch cannot return after its number was reused.
 The log then counts as damaged if a lost block could hide later batches. Data without a table never replaces what was set aside.
 
-**What else was tried.** The first version read `FORMAT` through the kernel's cache, and overwrote the segment. A model-made test of the fix (`test/faults/failed_reads_wipe_log.py`) showed that
+**What else was tried.** The first version read `FORMAT` through the kernel's cache, and overwrote the segment. A model-made test of the fix (`test/faults/damage/failed_reads_wipe_log.py`) showed that
 5 s of failed reads then replaced every node's log by zeros. Now the probe bypasses the cache, a segment with no readable block ends the start, and a replaced segment is kept.
 A second directory beside `replicas.aside`. `TestDamagedDataIsSetAside` wants one, so it went inside.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A connection that goes back to a pool after a failed `WATCH`, without `UNWATCH`, still [fails one unrelated transaction](failed-watch-in-a-pool.md). The gateway cannot tell that from a client that ignored the error.
 
-**Test.** `TestRepeatingAFailedWatchMendsItsTransaction`; `test/faults/failed_watch_outlives_retry.py`.
+**Test.** `TestRepeatingAFailedWatchMendsItsTransaction`; `test/faults/transactions/failed_watch_outlives_retry.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `TestADistantNoticeIsAHintAgainOnceANearOneIsWithdrawn`, and `test/faults/azure_far_notice_sticks.py`.
+**Test.** `TestADistantNoticeIsAHintAgainOnceANearOneIsWithdrawn`, and `test/faults/waves/azure_far_notice_sticks.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Eight bytes for each key of a command across tags.
 
-**Test.** `TestAReadOfSeveralTagsNamesThemAll`, `TestAReadOfSeveralTagsWaitsOnlyForThose`, `TestAFencedReadOfAFailingShardFailsFast`; `test/faults/fenced_read_waits.py` and `parked_mget_of_other_tags.py`.
+**Test.** `TestAReadOfSeveralTagsNamesThemAll`, `TestAReadOfSeveralTagsWaitsOnlyForThose`, `TestAFencedReadOfAFailingShardFailsFast`; `test/faults/late_writes/fenced_read_waits.py` and `parked_mget_of_other_tags.py`.

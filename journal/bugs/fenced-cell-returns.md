@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of founding, recovery and the status.
 
-**How it showed.** A cell lost every machine and was recovered. When the old machines were switched on again, gateways that started were sent to them for about 6 s: 13 of 50 reads were old, and 13 of 50 confirmed writes vanished (test/faults/fenced_cell_returns.py).
+**How it showed.** A cell lost every machine and was recovered. When the old machines were switched on again, gateways that started were sent to them for about 6 s: 13 of 50 reads were old, and 13 of 50 confirmed writes vanished (test/faults/recover/fenced_cell_returns.py).
 
 **Cause.** Only their own cell knew of the fence, and they knew none of its new machines. They elected leaders, and their planner overwrote the cell's row in the atlas with a later stamp.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A fleet over 92% of its space does not get lost copies back.
 
-**Test.** `TestSpareCopiesGiveUpTheirRoomToARescue`, `TestRepairsLeaveRoomForWrites`; `test/faults/fifth_copies_take_the_room.py`, `repairs_fill_real_disks.py`.
+**Test.** `TestSpareCopiesGiveUpTheirRoomToARescue`, `TestRepairsLeaveRoomForWrites`; `test/faults/space/fifth_copies_take_the_room.py`, `repairs_fill_real_disks.py`.

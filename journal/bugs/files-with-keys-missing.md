@@ -1,6 +1,6 @@
 # Files that lacked keys were imported as whole
 
-**Found by** a model tester, on real processes (`test/faults/import_beside_a_resharding.py`). Too few files and a renamed base were known.
+**Found by** a model tester, on real processes (`test/faults/imports/import_beside_a_resharding.py`). Too few files and a renamed base were known.
 
 **How it showed.** Keys moved between two masters while their files were taken, and were in neither. The import exited 0 without 3 to 12 of 60,000.
 

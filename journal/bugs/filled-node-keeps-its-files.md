@@ -15,4 +15,4 @@ In the other the reserve was spent and 173 MB stayed. That was not traced. A che
 
 **Cost.** None.
 
-**Test.** `test/faults/spent_then_drop.py` passes; its `REFILL=1` was not run again. `TestADropPassesACheckpointThatTheReserveCannotHold` has the part that is fixed. `ailing_keeps_its_files.py` is an expected failure.
+**Test.** `test/faults/space/spent_then_drop.py` passes; its `REFILL=1` was not run again. `TestADropPassesACheckpointThatTheReserveCannotHold` has the part that is fixed. `ailing_keeps_its_files.py` is an expected failure.

@@ -11,4 +11,4 @@ Nor can the cut-over tell which servers will forget: one with the flag `--min-re
 
 **What else was weighed.** A second fence by `REPLICAOF` or the users' rights would outlast this flag, but no new file, and changes more of the source than was asked. To demand `--retired` for every server would pass this check, and leave the server taking writes.
 
-**Test.** `test/faults/flag_lifts_the_fence.py`, an expected failure.
+**Test.** `test/faults/imports/flag_lifts_the_fence.py`, an expected failure.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** A machine that kept freezing led again after every spell (`test/faults/flapping_machine.py`).
+**How it showed.** A machine that kept freezing led again after every spell (`test/faults/network/flapping_machine.py`).
 
 **Cause.** Only new machines were on probation.
 

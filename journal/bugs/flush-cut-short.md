@@ -1,6 +1,6 @@
 # A restore did not notice a flush that was given up, or had begun before it
 
-**Found by** a model-made test of the operator's tools (`test/faults/flush_cut_short.py`).
+**Found by** a model-made test of the operator's tools (`test/faults/backups/flush_cut_short.py`).
 
 **How it showed.** A client closed its connection 50 ms into `FLUSHALL`. The restore exited with 0, and 62,551 to 90,987 of 600,000 keys were missing. Reading showed that a flush which had begun before the restore could do the same.
 

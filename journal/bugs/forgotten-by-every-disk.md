@@ -2,7 +2,7 @@
 
 **Found by** a model-made reading of the documented limits.
 
-**How it showed.** Three of five voters confirmed a write. The power failed everywhere, and those three came back as they had been a moment before it. The key read as its older value, and the status said healthy (`test/faults/disks_drop_synced_data.py`).
+**How it showed.** Three of five voters confirmed a write. The power failed everywhere, and those three came back as they had been a moment before it. The key read as its older value, and the status said healthy (`test/faults/damage/disks_drop_synced_data.py`).
 With one of the three disks honest, the write is kept. A clone was not run: that needs a memory snapshot of a machine.
 
 **Cause.** No trace of the write is left anywhere in the cluster. A clone has the original's nonces, tokens and mark, so the two count as one incarnation, and may give one voter's promise to two leaders.
@@ -18,4 +18,4 @@ With one of the three disks honest, the write is kept. A clone was not run: that
 
 **Cost.** The operator must use disks that honour a sync, and never run two machines from one memory snapshot.
 
-**Test.** `test/faults/disks_drop_synced_data.py`, which is expected to fail.
+**Test.** `test/faults/damage/disks_drop_synced_data.py`, which is expected to fail.

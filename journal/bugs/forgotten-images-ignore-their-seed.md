@@ -13,4 +13,4 @@ It keeps their names itself, since the images' planner soon writes its own row o
 
 **Cost.** After a power loss, a node that missed the joining of three or more machines waits until most of them answer or are given up. A seed that does not answer is not awaited, since seeds are often long gone.
 
-**Test.** `TestADiskCountsAsOldUntilTheMachinesThatItsSeedKnowsAreHeard`, and `test/faults/forgotten_images_ignore_their_seed.py`.
+**Test.** `TestADiskCountsAsOldUntilTheMachinesThatItsSeedKnowsAreHeard`, and `test/faults/copies/forgotten_images_ignore_their_seed.py`.

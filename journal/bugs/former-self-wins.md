@@ -25,5 +25,5 @@ A seed then had a child list revivals without end, since it went by its parent's
 **Cost.** About 15 bytes for each revival, in configurations, reports and routes. One is listed whenever a leader that has restarted makes the shard's next change, and a restart of all voters costs an entry. The atlas keeps up to 1,024 verdicts for each cell.
 What the former self confirmed is deleted, with an error in the log. It needs format 7, and a gateway of 0.8 that has taken a former self's route must be restarted.
 
-**Test.** `TestAFormerSelfThatOutgrowsItsShardIsDeleted` and `TestAVoterThatHasServedAFormerSelfIsReplaced` with three plants, `TestASurvivorOfTheShardHaltsItsFormerSelf`, `TestAFormerSelfRemovesNoReplicaOfItsShard`, `TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit`, the tests of `cluster.History`, and `test/faults/former_self_wins.py`. Within a cell, [a challenge](former-self-outlasts-its-revivals.md) now covers format 6. Tidings name no members, so it does not reach between cells: `TestOpenBugBelowFormat7TheHigherVersionWinsBetweenCells`.
+**Test.** `TestAFormerSelfThatOutgrowsItsShardIsDeleted` and `TestAVoterThatHasServedAFormerSelfIsReplaced` with three plants, `TestASurvivorOfTheShardHaltsItsFormerSelf`, `TestAFormerSelfRemovesNoReplicaOfItsShard`, `TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit`, the tests of `cluster.History`, and `test/faults/copies/former_self_wins.py`. Within a cell, [a challenge](former-self-outlasts-its-revivals.md) now covers format 6. Tidings name no members, so it does not reach between cells: `TestOpenBugBelowFormat7TheHigherVersionWinsBetweenCells`.
 The first form of this fix [could delete the true shard](verdict-on-the-true-shard.md).

@@ -8,7 +8,7 @@
 | The running times are over a second apart | To ask for help joined the times, which would end lifetimes early | The row that opens the cell says that each keeps its own. Doomed replicas then draw heirs from the atlas, even if they have a leader |
 | The shard has no leader, and the other cell is full | Room for a salvage was made only on the planner's own machines | It is made on berths too |
 
-**A loss that the fix brought.** A newcomer with no time still asked the other cells, and two such then moved their own cell an hour ahead. A model tester lost 57 of 100 sessions so (`test/faults/newcomers_bring_another_cells_time.py`).
+**A loss that the fix brought.** A newcomer with no time still asked the other cells, and two such then moved their own cell an hour ahead. A model tester lost 57 of 100 sessions so (`test/faults/clocks/newcomers_bring_another_cells_time.py`).
 Cells that keep their own times now never ask each other. And they stop keeping them only once every cell is known to be near, by frames between nodes that are sure of their time.
 
 Seed 9520000018 showed a second slip. A cell that had given all its shards away was vacant, so it got no new machines, and the other grew without end. While no cell may be added, a founded one now gets them.
@@ -36,4 +36,4 @@ Some seeds of that test lost a shard, for [another reason](missed-tie-loses-a-sh
 **Its cost.** The first rescue between parted cells waits for a round trip, and for the planners' next tidings, which come each second. A write that is in flight at the leap may be refused as late.
 If a cell dies between its call for help and the tie, copies that it salvaged in that round trip go by the other's time.
 
-**Test.** `detsim/foundedcells_test.go` and `ties_test.go` with their planted bugs, the two checks above, and `test/faults/founded_cell_keeps_its_shards.py fixed`.
+**Test.** `detsim/foundedcells_test.go` and `ties_test.go` with their planted bugs, the two checks above, and `test/faults/placement/founded_cell_keeps_its_shards.py fixed`.

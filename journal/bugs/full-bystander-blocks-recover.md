@@ -1,6 +1,6 @@
 # An idle machine with a full disk blocked `recover` once
 
-**Found by** `test/faults/survivor_disk_blocks_recover.py`, on a crowded machine, after teams and anchors came.
+**Found by** `test/faults/recover/survivor_disk_blocks_recover.py`, on a crowded machine, after teams and anchors came.
 
 **How it showed.** `recover` said "fence on od1: no answer", though that machine was meant to hold nothing. Once its node was stopped, as the error advises, `recover` exited with 0.
 It did not show in 11 more runs, four of which had pauses between the deaths.

@@ -12,4 +12,4 @@
 
 **Cost.** A full machine stays full for longer during a backup. A fleet that is left with room only for removals still cannot be backed up beside transactions.
 
-**Test.** `TestOnlyAMachineThatIsFullAnywayKeepsABackupsSnapshots`. `test/faults/full_fleet_has_no_backup.py` held in 3 runs of 3. `TestOpenBugAMachineWithRoomOnlyForRemovalsDropsABackupsSnapshots` shows the cause of what is left, and `TestOpenBugAFullMachineKeepsTheSnapshotsOfAKilledBackupForMinutes` the cost.
+**Test.** `TestOnlyAMachineThatIsFullAnywayKeepsABackupsSnapshots`. `test/faults/backups/full_fleet_has_no_backup.py` held in 3 runs of 3. `TestOpenBugAMachineWithRoomOnlyForRemovalsDropsABackupsSnapshots` shows the cause of what is left, and `TestOpenBugAFullMachineKeepsTheSnapshotsOfAKilledBackupForMinutes` the cost.

@@ -1,6 +1,6 @@
 # A log that was damaged while the node was empty dropped all later writes
 
-**Found by** a model-made test of power cuts and damaged disks (`test/faults/gap_on_empty_node.py`).
+**Found by** a model-made test of power cuts and damaged disks (`test/faults/commands/gap_on_empty_node.py`).
 
 **How it showed.** An empty node started on a garbled log, became a voter, and saved a write. After a plain restart its replicas were blank, and after `recover` the write was gone.
 

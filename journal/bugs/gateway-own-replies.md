@@ -12,4 +12,4 @@
 
 **Cost.** `SCAN`, `KEYS`, `DBSIZE` and their kin can get `NOTAPPLIED` when many clients send them at once.
 
-**Test.** `TestScansAreRefusedRatherThanPassTheBudget`, `TestFewCommandsAskEveryShardAtOnce`; `test/faults/gateway_own_replies.py`.
+**Test.** `TestScansAreRefusedRatherThanPassTheBudget`, `TestFewCommandsAskEveryShardAtOnce`; `test/faults/memory/gateway_own_replies.py`.

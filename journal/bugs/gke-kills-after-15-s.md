@@ -10,4 +10,4 @@
 
 **Cost.** A pod cannot tell an eviction's `SIGTERM` from a preemption's, so on GKE a rollout too gives it only 15 s.
 
-**Test.** `test/deploy/run` looks for the flags in the rendered chart, and `test/faults/gke_kills_after_15_s.py` plays them. No real GKE was used.
+**Test.** `test/deploy/run` looks for the flags in the rendered chart, and `test/faults/waves/gke_kills_after_15_s.py` plays them. No real GKE was used.

@@ -13,4 +13,4 @@ The reads and prepares of a call across several shards at first still ran to the
 
 **Cost.** None measured. A shard that may have taken a prepare is still sent its release, for up to a hold.
 
-**Test.** `TestAReadThatIsGivenUpEndsAtOnce`, `TestTheLongestHoldWorks`, `TestARequestThatIsGivenUpLeavesNoCallsWaiting`, `TestACallWhoseContextEndsIsGivenUp`; `test/faults/go_client_hold.py`, `go_client_hold_across_tags.py`.
+**Test.** `TestAReadThatIsGivenUpEndsAtOnce`, `TestTheLongestHoldWorks`, `TestARequestThatIsGivenUpLeavesNoCallsWaiting`, `TestACallWhoseContextEndsIsGivenUp`; `test/faults/libraries/go_client_hold.py`, `go_client_hold_across_tags.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** In a cell that has silently lost most machines and some shards, the empty ones among those stay `silent` until the shards are recovered.
 
-**Test.** `TestNoMachineIsGoneOnceThePlannersZoneIsBack`; `test/faults/zone_returns_with_planner.py`.
+**Test.** `TestNoMachineIsGoneOnceThePlannersZoneIsBack`; `test/faults/network/zone_returns_with_planner.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Reads of such a shard go through its leader until it has a fourth voter.
 
-**Test.** `TestAShardOutlivesTwoNoticesAndACrash`, the story `demotion_before_a_crash` and `test/faults/two_notices_then_a_crash.py`.
+**Test.** `TestAShardOutlivesTwoNoticesAndACrash`, the story `demotion_before_a_crash` and `test/faults/waves/two_notices_then_a_crash.py`.

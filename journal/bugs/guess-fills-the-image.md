@@ -12,4 +12,4 @@
 
 **Cost.** A command on over three keys that really is past the limit fetches its rows twice before it is refused.
 
-**Test.** `TestNoGuessTakesAScriptPastItsLimit`, and `test/faults/guess_fills_the_image.py`.
+**Test.** `TestNoGuessTakesAScriptPastItsLimit`, and `test/faults/transactions/guess_fills_the_image.py`.

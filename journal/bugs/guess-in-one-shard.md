@@ -13,4 +13,4 @@ And each shard sends up to 256 KiB of small collections along with their keys. T
 
 **Cost.** A script that fails at each row that it lacks, as by adding the nil of an `HGET`, takes a round for each key too, and is still refused as before. That is part of [an open bug](pops-across-tags.md).
 
-**Test.** `TestNoGuessInOneShardTakesAScriptPastItsLimit`, `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit`; `test/faults/guess_in_one_shard.py`, `many_carts_one_field.py`.
+**Test.** `TestNoGuessInOneShardTakesAScriptPastItsLimit`, `TestSmallCollectionsThatComeWithTheirKeysTakeNoScriptPastItsLimit`; `test/faults/transactions/guess_in_one_shard.py`, `many_carts_one_field.py`.

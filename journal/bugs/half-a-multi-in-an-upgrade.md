@@ -10,4 +10,4 @@
 
 **Cost.** Places no longer work on the shards with new leaders before the upgrade is over.
 
-**Test.** `TestATransactionWithACommandThatOldNodesLackIsRefusedWhole`; `test/faults/half_a_multi_in_an_upgrade.py`.
+**Test.** `TestATransactionWithACommandThatOldNodesLackIsRefusedWhole`; `test/faults/upgrades/half_a_multi_in_an_upgrade.py`.

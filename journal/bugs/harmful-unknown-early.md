@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of a large command on a starved leader.
 
-**How it showed.** `test/faults/large_command_unknown.py` got that `UNKNOWN` after 0.5 s. A node that was only slow could still take the write for 2 s, so it could overwrite a later write through another gateway. That overwrite was not seen on real processes.
+**How it showed.** `test/faults/transactions/large_command_unknown.py` got that `UNKNOWN` after 0.5 s. A node that was only slow could still take the write for 2 s, so it could overwrite a later write through another gateway. That overwrite was not seen on real processes.
 
 **Cause.** The router failed a call as soon as a leader refused it as `Harmful`, though its earlier attempts were unanswered.
 

@@ -38,4 +38,4 @@ While memory is short, pipelines that begin on keys that others are using start 
 | 64 | 8 | 160,000 `SET`s of 10 bytes | 26 s | 14 s |
 | 64 | 12 | 8,000 `GETSET`s of 1 KB | 6 s | 14 s |
 
-**Test.** `test/faults/closed_without_memory.py`, `bulk_loads_on_shared_keys.py`, the tests named `TestWithoutMemory…`, `TestABlindConnectionKeepsTheEndOfAReplyForItsNextProbe` and `TestASocketThatIsNotEmptyIsNotCalm`.
+**Test.** `test/faults/late_writes/closed_without_memory.py`, `bulk_loads_on_shared_keys.py`, the tests named `TestWithoutMemory…`, `TestABlindConnectionKeepsTheEndOfAReplyForItsNextProbe` and `TestASocketThatIsNotEmptyIsNotCalm`.

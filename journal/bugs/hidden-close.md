@@ -33,7 +33,7 @@ The old write starts no later than the close arrives, or the writes before it on
 [What is left](../release-0.7/gateway.md#closed-connections).
 
 **Test.** `TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog`, `TestNoWriteStartsUntilTheClientIsKnownToBeThere`, `TestABacklogHoldsWritesBackUntilInputIsCalm`, `TestACloseBehindALargeWriteCounts`;
-`test/faults/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.
+`test/faults/late_writes/large_write_closed.py`, `closed_pipeline.py` and `closed_at_random.py`, which now has 0 of 150 in each case.
 `close_held_back.py` shows what is left behind a proxy, and is expected to fail.
 
 ## A socket that the gateway had closed

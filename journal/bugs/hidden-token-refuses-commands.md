@@ -12,4 +12,4 @@ At first that served only the last request of a call, as a second model tester f
 
 **Cost.** One more try. That write then gets `UNKNOWN` in a stall. A worker's pipeline takes a round trip for each of those.
 
-**Test.** `TestAWorkersTokenTakesNoWritePastALimit`, `TestAWorkersTokenAbortsNoTransaction`, `TestAWorkersTokenFailsNothingWithinAPipeline`, `TestAWorkerPopsFromAFullDisk`; `test/faults/hidden_token_refuses_commands.py`, `hidden_token_fails_pipelines.py`, `workers_cannot_drain_a_full_fleet.py`.
+**Test.** `TestAWorkersTokenTakesNoWritePastALimit`, `TestAWorkersTokenAbortsNoTransaction`, `TestAWorkersTokenFailsNothingWithinAPipeline`, `TestAWorkerPopsFromAFullDisk`; `test/faults/workers/hidden_token_refuses_commands.py`, `hidden_token_fails_pipelines.py`, `workers_cannot_drain_a_full_fleet.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A copy on a leaving machine has to move again.
 
-**Test.** `TestHintedMachinesTakeTheRepairsThatNoOtherCan`, `TestMachinesThatLeaveLaterTakeARescue`, `TestADistantNoticeIsAHintUntilItIsNear`; `test/faults/hinted_machines_take_nothing.py`, `distant_notice.py`.
+**Test.** `TestHintedMachinesTakeTheRepairsThatNoOtherCan`, `TestMachinesThatLeaveLaterTakeARescue`, `TestADistantNoticeIsAHintUntilItIsNear`; `test/faults/waves/hinted_machines_take_nothing.py`, `distant_notice.py`.

@@ -1,6 +1,6 @@
 # Hot transactions through 256 gateways collapse on an overloaded machine (open)
 
-**Found by** `test/faults/hot_transactions_many_gateways.py`, at a load of 110 to 190 on 24 cores. It served 0 to 4 a second in three runs of four, where eight clients had got 26 to 120. `d081d96` failed three of three beside it.
+**Found by** `test/faults/transactions/hot_transactions_many_gateways.py`, at a load of 110 to 190 on 24 cores. It served 0 to 4 a second in three runs of four, where eight clients had got 26 to 120. `d081d96` failed three of three beside it.
 On eight cores of its own it passes.
 
 **Cause.** It shows in the simulation too, with syncs of up to 40 ms and frames of up to 20 ms. Of 500 orders in 14 s, one gateway serves all, and 256 serve about 70.

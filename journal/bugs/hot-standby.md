@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** Writes of 8 MB/s left a rebuild 1 MiB/s, so the shard outran each new standby (`test/faults/hot_standby.py`).
+**How it showed.** Writes of 8 MB/s left a rebuild 1 MiB/s, so the shard outran each new standby (`test/faults/placement/hot_standby.py`).
 
 **Cause.** Compaction came first in the one rate that all background work shared, and lasts as long as the writes.
 

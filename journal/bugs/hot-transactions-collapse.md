@@ -3,7 +3,7 @@
 **Found by** a model-made test of the core.
 
 **How it showed.** Orders of `MULTI; INCR user; DECR item1; DECR item2; EXEC` were offered at 1.5 or 3 times the 100 a second that the two keys allow. Within seconds none was served, and each got `NOTAPPLIED` after 2.3 s
-(`test/faults/hot_transactions_collapse.py`). No answer was wrong. It was never released.
+(`test/faults/transactions/hot_transactions_collapse.py`). No answer was wrong. It was never released.
 
 **Cause.** Nothing limited the queue for a lock, so it grew to a whole hold. Leaders serve the oldest first, which was the one with no time left. With two keys it needed several turns, and ran out of time holding one.
 

@@ -13,4 +13,4 @@ so the longer the queue, the more each turn serves.
 
 **Cost.** Each transaction waits for one turn of every other busy gateway.
 
-**Test.** `test/faults/hot_transactions_many_gateways.py`, and `TestTicketsEndRefusals` in the simulation.
+**Test.** `test/faults/transactions/hot_transactions_many_gateways.py`, and `TestTicketsEndRefusals` in the simulation.

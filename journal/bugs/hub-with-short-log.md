@@ -18,4 +18,4 @@ Three details of the relay came from runs with random cuts among the voters, of 
 
 **Cost.** Such a shard takes two elections. A new leader that loses its quorum stays for up to 3 s while a voter that answers lacks its first entry. Hubs and voters of older releases take no part.
 
-**Test.** The story `election_through_a_hub`, `TestAHubTakesOverWhateverItsLog`, `TestManyCutsAmongVotersCostNoRequest` and `test/faults/hub_with_short_log.py`.
+**Test.** The story `election_through_a_hub`, `TestAHubTakesOverWhateverItsLog`, `TestManyCutsAmongVotersCostNoRequest` and `test/faults/stops/hub_with_short_log.py`.

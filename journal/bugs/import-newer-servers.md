@@ -13,4 +13,4 @@ A wrong guess would most likely end in a refusal, since a file must parse to its
 
 **What is left.** Bitmaps, rate limiters, modules' metadata on keys and Valkey's path hashes stop an import. `RESTORE` refuses the payload of a templated hash.
 
-**Test.** `TestRecordsOfTheNewestRedis`, `TestFilesThatAreNotPlainSnapshots` and `test/faults/import_newer_servers.py`.
+**Test.** `TestRecordsOfTheNewestRedis`, `TestFilesThatAreNotPlainSnapshots` and `test/faults/imports/import_newer_servers.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** The import succeeded with half of the keys missing (`test/faults/import_replica_base.py`).
+**How it showed.** The import succeeded with half of the keys missing (`test/faults/imports/import_replica_base.py`).
 
 **Cause.** A base was recognized by its setting `aof-base`, which is 0 on a replica of Valkey 9.1.
 

@@ -1,6 +1,6 @@
 # One SINTER took a majority of nodes past their memory
 
-**Found by** a model-made test of crashes, hangs and guards (`test/faults/intersection_memory.py`, and the script in `test/faults/one_read_memory.py`).
+**Found by** a model-made test of crashes, hangs and guards (`test/faults/memory/intersection_memory.py`, and the script in `test/faults/memory/one_read_memory.py`).
 
 **How it showed.** A `SINTER` of 20,000 sets with a member of 16 KiB took nodes of `--memory-mb 256` past 427 MiB, one after another. So did 24 clients with 60 such sets each.
 A script's `LRANGE` of two million numbers took a node to 360 MiB.

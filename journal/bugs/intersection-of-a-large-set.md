@@ -14,4 +14,4 @@ The first fix also let a scan run ahead when both sets would fit whole. A model-
 
 **Cost.** None measured. A lookup takes three times its row's key in the image, so 50,000 members of 36 bytes are past the limit. That error took about 3.6 s on three cores, where the request used to time out.
 
-**Test.** `TestLookupsInOneSetDoNotStarveTheScanOfAnother`, `TestAnIntersectionThatFitsIsNotRefusedForItsLookups`; `test/faults/intersection_of_a_large_set.py` and `intersection_under_limit_refused.py`.
+**Test.** `TestLookupsInOneSetDoNotStarveTheScanOfAnother`, `TestAnIntersectionThatFitsIsNotRefusedForItsLookups`; `test/faults/transactions/intersection_of_a_large_set.py` and `intersection_under_limit_refused.py`.

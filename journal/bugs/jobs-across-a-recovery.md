@@ -14,7 +14,7 @@ A backup that begins after the loss needed [another fix](resume-after-recover-is
 
 **Cost.** One more read of each shard for a backup, and two for a restore. Nothing is checked below format 7.
 
-**Test.** `internal/ops/backup/recoveries_test.go`, `test/faults/backup_across_recover.py` and `restore_across_recover.py`.
+**Test.** `internal/ops/backup/recoveries_test.go`, `test/faults/backups/backup_across_recover.py` and `restore_across_recover.py`.
 
 ## Two holes that a later model tester found
 

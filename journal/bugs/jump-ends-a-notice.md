@@ -14,4 +14,4 @@ And the watcher's reminders of a notice that names only an earliest time stopped
 **Cost.** After such a jump shards park early, and stay so until the real deadline. A false alarm that came on a slow clock lasts up to 2 minutes from then.
 The first fix had no such bound, and a model-made attempt to break it kept shards parked for as long as the clock had been slow, though it was mended.
 
-**Test.** `TestANoticeThatStillStandsIsNotTakenForAFalseAlarm`; `TestAFalseAlarmThatCameOnSlowClocksEndsAfterTheLongestNotice`; `test/faults/jump_ends_a_notice.py`. Only that script, with `REMOVED=1`, covers the watcher: its Go tests have no clock that goes back.
+**Test.** `TestANoticeThatStillStandsIsNotTakenForAFalseAlarm`; `TestAFalseAlarmThatCameOnSlowClocksEndsAfterTheLongestNotice`; `test/faults/clocks/jump_ends_a_notice.py`. Only that script, with `REMOVED=1`, covers the watcher: its Go tests have no clock that goes back.

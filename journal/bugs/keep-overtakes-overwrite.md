@@ -10,4 +10,4 @@
 
 **Cost.** `keep` after an interrupted `overwrite` sends every key again.
 
-**Test.** `TestKeepingDoesNotMakeARunningOverwriteSkipItsKeys`, and `test/faults/keep_overtakes_overwrite.py`.
+**Test.** `TestKeepingDoesNotMakeARunningOverwriteSkipItsKeys`, and `test/faults/backups/keep_overtakes_overwrite.py`.

@@ -1,6 +1,6 @@
 # A large command beside a long script took a small node past its memory
 
-**Found by** a model's reading of the limits, and then measured (`test/faults/large_beside_script.py`).
+**Found by** a model's reading of the limits, and then measured (`test/faults/memory/large_beside_script.py`).
 
 **How it showed.** At `--memory-mb 256`, whose bound is 320 MiB, an `SUNION` and a script at their limits took a leader to 321 to 330 MiB in three runs. The script alone took it to 265. At 512 both took it to 516 of 640.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of replication and membership.
 
-**How it showed.** After one `SET` of 4 MB on links of 25 Mbit/s, the shard refused small writes two minutes later, and its machines had sent 366 MB (`test/faults/one_large_write_stops_shard.py`).
+**How it showed.** After one `SET` of 4 MB on links of 25 Mbit/s, the shard refused small writes two minutes later, and its machines had sent 366 MB (`test/faults/network/one_large_write_stops_shard.py`).
 
 **Cause.** A leader steps down when nothing has committed for 3 s. A large entry excused it only while a gateway waited. It was elected again, the copies on their way were of an old term, and it sent them anew.
 

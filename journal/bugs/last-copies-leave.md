@@ -12,4 +12,4 @@
 
 **Cost.** A copy for each such shard, which stays until the shard takes writes again.
 
-**Test.** `TestTheLastCopiesAreSalvaged`, the stories `salvage_*` and `test/faults/last_copies_leave.py`.
+**Test.** `TestTheLastCopiesAreSalvaged`, the stories `salvage_*` and `test/faults/waves/last_copies_leave.py`.

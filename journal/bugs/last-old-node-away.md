@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of backups and upgrades.
 
-**How it showed.** The on-demand machine that was kept for last was down for 75 s. The format rose without it, and neither it nor any other node could run the old release again (test/faults/last_old_node_away.py).
+**How it showed.** The on-demand machine that was kept for last was down for 75 s. The format rose without it, and neither it nor any other node could run the old release again (test/faults/upgrades/last_old_node_away.py).
 
 **Cause.** A machine that holds nothing is given up after a minute of silence, and those given up have no say in the format.
 

@@ -1,6 +1,6 @@
 # AWS took machines late, and their nodes had dropped the notice
 
-**Found by** a model tester, on real processes, with `test/faults/late_reclaim_undoes_the_rescue.py`.
+**Found by** a model tester, on real processes, with `test/faults/waves/late_reclaim_undoes_the_rescue.py`.
 
 **How it showed.** All spot machines had notice, and 24 shards parked on two anchors. The machines went 10 s after the named time. By then every shard had moved back to them. All needed `recover`, and 10 to 46 confirmed writes were gone.
 

@@ -52,5 +52,5 @@ A write has about 10 more bytes on the wire, and a node 32 KiB more. One that is
 
 **Test.** `TestAGatewayThatStoodStillStartsNoClosedWrite`, `TestAWritesHoldCountsFromItsArrival`, `TestAWritesDeadlineHasPassedWhenItEndsAsUnknown`, `TestAHoldCountsFromWhenTheCallWasSubmitted`;
 `TestAWriteThatWasOvertakenGoesBackToItsGateway`, `TestARepeatOfATakenWriteIsNotOvertaken`, `TestAGatewaysFastClockSendsNoOthersWritesBack`, `TestAnOvertakenWriteIsRepeatedOnlyIfItsCallerWaits`, `TestASlowPathToAHotKeyCostsOneMoreAttempt`;
-`test/faults/stalled_gateway_late_write.py`, `given_up_overwrites.py`, and the case `UNKNOWN` of `given_up_other_gateway.py`. Its other cases show what is left for reads, and are expected to fail.
+`test/faults/late_writes/stalled_gateway_late_write.py`, `given_up_overwrites.py`, and the case `UNKNOWN` of `given_up_other_gateway.py`. Its other cases show what is left for reads, and are expected to fail.
 `TestAWriteThatIsOvertakenWithinItsLeewayIsServed` shows what is left of overwriting. `given_up_overwrites.py` can still meet it, when a starved gateway sends a write late, and so is listed among the terms.

@@ -15,4 +15,4 @@ Forgetting every lead would cost all writes in flight an attempt every 5 s while
 
 **Cost.** A gateway whose time is over 100 ms ahead of a shard's pays one more round trip to it every 5 s.
 
-**Test.** `TestALeadThatNoLeaderWouldCorrectIsForgotten`; `TestAnAttemptLapsesByAShardThatWasBehindHoweverLongAgo`; `test/faults/lead_outlasts_a_jump.py` and `correction_forgotten.py`.
+**Test.** `TestALeadThatNoLeaderWouldCorrectIsForgotten`; `TestAnAttemptLapsesByAShardThatWasBehindHoweverLongAgo`; `test/faults/clocks/lead_outlasts_a_jump.py` and `correction_forgotten.py`.

@@ -35,7 +35,7 @@ Its request for the copy makes the shard *carried*. The members tell each other,
 
 **Cost.** A carried shard refuses writes as busy until a member that stays has caught up. If none does, it needs `recover --accept-data-loss`. A copy starts about 3 to 4 s after the notice.
 
-**Test.** The four tests in `detsim/carrier_test.go`, `TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine`, planted bugs, and `test/faults/leader_cannot_reach_the_last_machine.py`.
+**Test.** The four tests in `detsim/carrier_test.go`, `TestAnOfferIsTakenOnlyWhileNoLeaderUsesTheMachine`, planted bugs, and `test/faults/waves/leader_cannot_reach_the_last_machine.py`.
 
 **A third way.** With [teams](../teams.md) the check lost confirmed writes in 3 runs of 12. The idle machine had been made a learner by the one leader that reached it, which then handed over.
 Its replicas heard nothing of that, took that machine for their live leader, and ignored every offer. Now only a replica of the offered log's term does.

@@ -3,7 +3,7 @@
 **Found by** a model-made test of replication and membership.
 
 **How it showed.** Four clients wrote values of 512 KiB to one shard on links of 100 Mbit/s. Its leader's machine got 30 s of notice, and led until it was taken. With two more voters doomed, the shard
-neither moved nor parked, and lost its majority (`test/faults/leader_never_hands_over.py`).
+neither moved nor parked, and lost its majority (`test/faults/waves/leader_never_hands_over.py`).
 
 **Cause.** A transfer holds writes until the successor has them all, and had 100 ms for that. It then let the held writes in, so every try met a full queue, and each cost the node a turn.
 Meanwhile the standby was promoted in the leader's place. An outgoing leader could leave that joint configuration only by a transfer, and nothing else happens in one.

@@ -10,4 +10,4 @@
 
 **Cost.** One more command for each server.
 
-**Tests.** `TestALiftedFenceStaysDownAfterARestart`, and `test/faults/lifted_fence_returns_at_a_restart.py`.
+**Tests.** `TestALiftedFenceStaysDownAfterARestart`, and `test/faults/imports/lifted_fence_returns_at_a_restart.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Scripts across shards that are past that limit are refused, also on nodes with memory to spare.
 
-**Test.** `TestLocksCountAgainstANodesMemory`, `TestATransactionsLocksHaveALimit`; `test/faults/locks_take_no_room.py`, in which a node now took 145 MiB.
+**Test.** `TestLocksCountAgainstANodesMemory`, `TestATransactionsLocksHaveALimit`; `test/faults/memory/locks_take_no_room.py`, in which a node now took 145 MiB.

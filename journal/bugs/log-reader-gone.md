@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** With the reader gone, one lost machine stopped the six others (`test/faults/log_reader_gone.py`).
+**How it showed.** With the reader gone, one lost machine stopped the six others (`test/faults/operating/log_reader_gone.py`).
 
 **Cause.** The event loop wrote to standard error. Each new planner logged that it had taken over, and died of `SIGPIPE` or hung on the full pipe.
 

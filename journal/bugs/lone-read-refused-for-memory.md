@@ -10,4 +10,4 @@
 
 **Cost.** Each try fetches the reply in vain. The pause between two grows from 20 ms to a second.
 
-**Test.** `TestALoneReadWaitsForMemoryForItsReply`; `test/faults/django_blanks_beside_slow_clients.py`.
+**Test.** `TestALoneReadWaitsForMemoryForItsReply`; `test/faults/libraries/django_blanks_beside_slow_clients.py`.

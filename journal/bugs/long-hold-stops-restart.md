@@ -2,8 +2,8 @@
 
 **Found by** a model-made review of the design.
 
-**How it showed.** One write waited at a gateway while over a million others went to its shard. After a restart every node exited with "the replica is from a later release" (`test/faults/long_hold_stops_restart.py`).
-The write waited because its own waiting had filled the memory for remembered replies (`test/faults/write_blocks_itself.py`).
+**How it showed.** One write waited at a gateway while over a million others went to its shard. After a restart every node exited with "the replica is from a later release" (`test/faults/pipelines/long_hold_stops_restart.py`).
+The write waited because its own waiting had filled the memory for remembered replies (`test/faults/late_writes/write_blocks_itself.py`).
 
 **Cause.** A shard remembers a gateway's replies from its oldest unfinished write on. Small ones had no limit, and the decoder refused a list of over 2^20 items, or a map of over 2^17, that the encoder had written.
 Large replies had a limit, which also refused the one write whose end would free them.

@@ -8,8 +8,8 @@
 
 **Fix.** While replies wait for the client, input is read ahead as far as memory allows, and not run. If that is used up and the client reads nothing for 5 s, it is dropped and logged.
 
-**What else was tried.** At first the client was dropped whether or not its commands were being run. A model-made test of that fix had a pipeline cut that used to be answered (`test/faults/moving_pipeline_cut.py`).
+**What else was tried.** At first the client was dropped whether or not its commands were being run. A model-made test of that fix had a pipeline cut that used to be answered (`test/faults/pipelines/moving_pipeline_cut.py`).
 
 **Cost.** Such a client may hold three thirty-seconds of `--memory-mb`. One that is that far behind has 5 s to read on, where it had 30.
 
-**Test.** `TestAPipelineIsReadOnWhileItsRepliesAreUnread`, `TestAPipelineThatIsTooLongToHoldEndsSoon`, `TestAPipelineThatIsBeingServedIsNotCut`; `test/faults/long_pipeline_hangs.py`.
+**Test.** `TestAPipelineIsReadOnWhileItsRepliesAreUnread`, `TestAPipelineThatIsTooLongToHoldEndsSoon`, `TestAPipelineThatIsBeingServedIsNotCut`; `test/faults/pipelines/long_pipeline_hangs.py`.

@@ -13,4 +13,4 @@ Since that fix, a paged scan of two sets of 5 MB was too.
 
 **Cost.** None: it fetches no more bytes. With the first fix, in a grid of 96 such calls on a busy machine, 9 ran out of time, against 10 at `3913ea9`. Those had short members, and most had small pages. The README lists them.
 
-**Test.** `TestLookupsOfLongMembersTakeNoScriptPastItsLimit`, `TestLookupsOfAbsentMembersFetchNoLargerSetWhole`; `test/faults/absent_lookups_fetch_whole.py`, and `paged_join_refused.py`, with and without `WHOLE=1`.
+**Test.** `TestLookupsOfLongMembersTakeNoScriptPastItsLimit`, `TestLookupsOfAbsentMembersFetchNoLargerSetWhole`; `test/faults/transactions/absent_lookups_fetch_whole.py`, and `paged_join_refused.py`, with and without `WHOLE=1`.

@@ -12,4 +12,4 @@
 
 **Cost.** Rows that were looked up travel once more.
 
-**Test.** `TestAScanPassesTheRowsThatWereLookedUp`, `TestRowsThatAreFetchedTwiceCountOnce`; `test/faults/lookups_then_scan.py`.
+**Test.** `TestAScanPassesTheRowsThatWereLookedUp`, `TestRowsThatAreFetchedTwiceCountOnce`; `test/faults/transactions/lookups_then_scan.py`.

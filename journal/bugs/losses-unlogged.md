@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** `test/faults/losses_unlogged.py` found none of the three.
+**How it showed.** `test/faults/operating/losses_unlogged.py` found none of the three.
 
 **Cause.** The planner logged none, and a lost machine's own log goes with it.
 

@@ -11,4 +11,4 @@ Whole rows in the founding's messages were not tried, since thousands of those w
 
 **Cost.** `init` of several cells takes up to about six seconds longer, by the rounds of the atlas.
 
-**Test.** `test/faults/young_cell_has_no_names.py`, which failed before, and `TestAFoundingEndsOnceTheCellsKnowEachOthersMachines`.
+**Test.** `test/faults/recover/young_cell_has_no_names.py`, which failed before, and `TestAFoundingEndsOnceTheCellsKnowEachOthersMachines`.

@@ -1,6 +1,6 @@
 # A damaged end of the manifest brought back an older replica, which voted
 
-**Found by** a model-made test of power cuts and damaged disks (`test/faults/manifest_forgets_install.py`).
+**Found by** a model-made test of power cuts and damaged disks (`test/faults/damage/manifest_forgets_install.py`).
 
 **How it showed.** A lagging voter installed a snapshot, saved a write with two others, and crashed. With one bit flipped in its manifest's last byte it
 started again beside the two voters that lacked the write. The write was rolled back for good, and nothing was logged.

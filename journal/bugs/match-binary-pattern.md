@@ -1,6 +1,6 @@
 # A pattern or key that is not UTF-8 was misread
 
-**Found by** a model-made test of backups, imports and upgrades (`test/faults/match_binary_pattern.py`).
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/commands/match_binary_pattern.py`).
 
 **How it showed.** `restore --match $'\xac\xed*'`, for keys from Java's serializer, restored no key and exited with 0. So did `import`. `locate --key` named one shard for eight different keys.
 

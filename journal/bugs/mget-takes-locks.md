@@ -1,6 +1,6 @@
 # Plain MGETs took locks and failed, if anybody deleted other keys
 
-**Found by** a model-made test of the clients, before transactions across tags were released (`test/faults/mget_takes_locks.py`).
+**Found by** a model-made test of the clients, before transactions across tags were released (`test/faults/transactions/mget_takes_locks.py`).
 
 **How it showed.** Of 20,000 `MGET`s of popular and missing keys, 334 to 674 failed, and p99 was 4.6 s, while another client deleted unrelated keys.
 

@@ -1,6 +1,6 @@
 # A member that missed a split gave up the upper half too early (open in part)
 
-**Found by** reading, as a limit of the design. A [model-made review](../review-of-splits.md) then scripted it, and a model tester lost 130 of 200 keys on real processes (`test/faults/d4_missed_split_drops_a_half.py`).
+**Found by** reading, as a limit of the design. A [model-made review](../review-of-splits.md) then scripted it, and a model tester lost 130 of 200 keys on real processes (`test/faults/copies/d4_missed_split_drops_a_half.py`).
 
 **How it showed.** An anchor had held a key for a minute. It missed a split, and took a snapshot of the parent. All spot machines then died without notice, before it had the child's.
 `recover` said that all the child's data was lost. Without the split it would have had the anchor's older rows, and lacked only the writes since.

@@ -19,4 +19,4 @@ A receiver has no sign yet of the large writes that would justify it.
 
 **Cost.** A late repair may overshoot a shared link for a few rounds. Its effect on p99 was not measured. A repair still yields to traffic that leaves almost no rest.
 
-**Test.** `TestALateRepairUsesTheRestsBetweenBursts`. `test/faults/moves_miss_notice.py` now held in eight runs of nine, at a load of 47 to 136 on 32 cores, so it stays among the open ones.
+**Test.** `TestALateRepairUsesTheRestsBetweenBursts`. `test/faults/waves/moves_miss_notice.py` now held in eight runs of nine, at a load of 47 to 136 on 32 cores, so it stays among the open ones.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** After `write_multi`, Rails read the old values (`test/faults/rails_write_multi.py`).
+**How it showed.** After `write_multi`, Rails read the old values (`test/faults/libraries/rails_write_multi.py`).
 
 **Cause.** `MSET` across hash tags was refused, and Rails hides that error.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A gateway that has yet to learn of a new leader's machine now goes through a voter meanwhile. That was not measured.
 
-**Test.** `TestALeaderWhoseRecordIsUnknownIsReachedThroughAVoter`, and `test/faults/new_gateway_ignores_the_anchor.py`.
+**Test.** `TestALeaderWhoseRecordIsUnknownIsReachedThroughAVoter`, and `test/faults/placement/new_gateway_ignores_the_anchor.py`.

@@ -1,6 +1,6 @@
 # A change of leader in a wave stopped writes for a whole copy
 
-**Found by** a model tester, with `test/faults/new_leader_stops_writes.py`.
+**Found by** a model tester, with `test/faults/waves/new_leader_stops_writes.py`.
 
 **How it showed.** All voters of a 4 MB shard had notice, and the lead changed after the copies had begun. Small writes were refused for over 7 s.
 

@@ -1,6 +1,6 @@
 # New parents of the data directory were not synced
 
-**Found by** a model-made test of power cuts (`test/faults/new_parents_unsynced.py`).
+**Found by** a model-made test of power cuts (`test/faults/damage/new_parents_unsynced.py`).
 
 **How it showed.** With `--dir DISK/spotkv/data` on an empty disk that keeps only what POSIX promises, a power cut took the whole directory after 200 confirmed writes.
 

@@ -13,4 +13,4 @@
 **Cost.** Under such a planner the shard serves up to 15 s after the last of those machines has stopped. The halt is in memory only: it is forgotten if all nodes restart, or if neither history has a leader for 10 s after the change of planner.
 A history that never had a leader since the two met still halts nothing.
 
-**Test.** `TestANewPlannerKeepsAHaltWhileTheOtherHistorysCopiesAnswer` in `internal/core/planner`, and `test/faults/two_histories_without_a_leader.py`.
+**Test.** `TestANewPlannerKeepsAHaltWhileTheOtherHistorysCopiesAnswer` in `internal/core/planner`, and `test/faults/copies/two_histories_without_a_leader.py`.

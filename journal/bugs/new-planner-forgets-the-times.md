@@ -12,4 +12,4 @@
 
 **What it leaves.** By reading, rows still say that the times agree for a few seconds after the reboot that first parts them. That is part of [lifetimes that end early](lifetimes-end-early.md).
 
-**Test.** `TestNewPlannersKnowThatTheTimesDiffer`, with a planted bug, and `test/faults/added_cell_ends_lifetimes.py`.
+**Test.** `TestNewPlannersKnowThatTheTimesDiffer`, with a planted bug, and `test/faults/clocks/added_cell_ends_lifetimes.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more field in those that carry a ceiling. A newcomer whose peers are all of `3913ea9` or earlier does not learn it.
 
-**Test.** `TestAPlannerThatStartsAfterAStepBackDoesNotTrustItYet`, and `test/faults/new_planner_after_step_back.py`.
+**Test.** `TestAPlannerThatStartsAfterAStepBackDoesNotTrustItYet`, and `test/faults/clocks/new_planner_after_step_back.py`.

@@ -1,6 +1,6 @@
 # Newcomers waited for a dead cell's planner, and missed the next wave
 
-**Found by** a model tester, on real processes (`test/faults/newcomers_wait_for_a_dead_cell.py`).
+**Found by** a model tester, on real processes (`test/faults/waves/newcomers_wait_for_a_dead_cell.py`).
 
 **How it showed.** The first of three cells was reclaimed, and the others ten seconds later. Three machines that started in between never joined, and every key was lost.
 

@@ -1,6 +1,6 @@
 # A parked shard got no spare copy in another cell
 
-**Found by** a model tester, on real processes (`test/faults/no_spare_in_another_cell.py`).
+**Found by** a model tester, on real processes (`test/faults/waves/no_spare_in_another_cell.py`).
 
 **How it showed.** A wave left one machine in each of two cells, both of one pool. One was destroyed half a minute later, and 12 of 24 shards were lost.
 

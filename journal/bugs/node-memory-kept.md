@@ -1,6 +1,6 @@
 # A node's memory passed its bound in three ways
 
-**Found by** model-made tests of storage, of crashes and hangs, and of earlier testers' leads (`test/faults/slow_write_keeps_values.py`, `test/faults/scan_memory.py`, `test/faults/one_read_memory.py`).
+**Found by** model-made tests of storage, of crashes and hangs, and of earlier testers' leads (`test/faults/memory/slow_write_keeps_values.py`, `test/faults/memory/scan_memory.py`, `test/faults/memory/one_read_memory.py`).
 
 **How it showed.** At `--memory-mb 256`, a slow `DEL` beside overwrites took a leader to 900 MiB. Reading keys in `SCAN` order took a node to 400 for good. So did one `EXISTS` of 64 large values.
 

@@ -13,4 +13,4 @@ It also looked files up by `HEAD`, which the server of `s3_trouble.py` does not 
 
 **Cost.** One more request to S3 for each shard. With a rate, a round trip to the command for each 32 KiB, and a restore's verification is paced too. Not timed.
 
-**Test.** `internal/ops/backup/crew_test.go`, `test/faults/rate_with_nodes.py` and `backup_to_another_server.py`.
+**Test.** `internal/ops/backup/crew_test.go`, `test/faults/backups/rate_with_nodes.py` and `backup_to_another_server.py`.

@@ -3,7 +3,7 @@
 **Found by.** A model-made test of growth ([the review](../growth-review.md)).
 
 **How it showed.** Three machines in three pools began a second cell. The first cell then got 30 s of notice, and all its 13 shards were lost. With no added cell, none was.
-The same befell an open cell's shards if the other was left with three pools (test/faults/notice_beside_a_small_cell.py, also with `open`).
+The same befell an open cell's shards if the other was left with three pools (test/faults/waves/notice_beside_a_small_cell.py, also with `open`).
 Beside a cell that was fit, 227 of 256 shards never left theirs (one run, on an overloaded machine).
 
 **Cause.** Only an open cell with five pools offered machines. And each offer was good for one shard, which on six machines made three shards a second.

@@ -1,6 +1,6 @@
 # A notice that came while most clocks were back was acted on late
 
-**Closed by** [running time](../running-time.md). A notice now counts from the `Date` header of the cloud's reply. Without one, the rule below still applies. `test/faults/notice_while_clocks_are_back.py` passes, as does `TestANoticeCountsFromTheCloudsOwnClock`. The rest is as it stood before.
+**Closed by** [running time](../running-time.md). A notice now counts from the `Date` header of the cloud's reply. Without one, the rule below still applies. `test/faults/clocks/notice_while_clocks_are_back.py` passes, as does `TestANoticeCountsFromTheCloudsOwnClock`. The rest is as it stood before.
 
 **Found by** a model-made attempt to break the fixes for clocks. `3913ea9` has it.
 
@@ -17,4 +17,4 @@ refused writes for 9 s, and were all lost when the one staying machine crashed. 
 
 **Cost.** After a true correction, and until the clocks are trusted, a notice of over 2 minutes, as for Azure's `Terminate`, is due early by the step.
 
-**Test.** `TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime`, `TestANoticeAfterATrueCorrectionIsNotDueEarly`; `test/faults/notice_after_a_correction.py`. `notice_while_clocks_are_back.py` shows what is left, and is expected to fail.
+**Test.** `TestANoticeThatComesWhileTheClocksAreBackIsHeededInTime`, `TestANoticeAfterATrueCorrectionIsNotDueEarly`; `test/faults/clocks/notice_after_a_correction.py`. `notice_while_clocks_are_back.py` shows what is left, and is expected to fail.

@@ -2,8 +2,8 @@
 
 **Found by** model-made tests of the connectors, and of earlier testers' leads.
 
-**How it showed.** With a mock of AWS's service that answers in 0.6 s, no node learned of its notice (`test/faults/slow_aws_metadata.py`). A machine that outlived its deadline was given replicas again if its service
-failed around then, or if an AWS spot notice stood beside an Auto Scaling group's signal (`test/faults/notice_forgotten.py`).
+**How it showed.** With a mock of AWS's service that answers in 0.6 s, no node learned of its notice (`test/faults/waves/slow_aws_metadata.py`). A machine that outlived its deadline was given replicas again if its service
+failed around then, or if an AWS spot notice stood beside an Auto Scaling group's signal (`test/faults/waves/notice_forgotten.py`).
 
 **Cause.** The AWS library put its own limit of 500 ms on a client that it could still configure. And only a successful poll renewed a deadline, while a spot notice kept the group's state from being read.
 

@@ -1,6 +1,6 @@
 # Offers of salvages crowded out the rescue, and half of the shards were lost (open in part)
 
-**Found by** a model tester, on real processes (`test/faults/offers_jam_the_rescue.py`).
+**Found by** a model tester, on real processes (`test/faults/waves/offers_jam_the_rescue.py`).
 
 **How it showed.** All holders of 1,000 nearly empty shards had 30 s of notice, beside three machines on 4 Mbit/s. Those received 43 MB, and 493 and 745 shards had no copy in two runs.
 
@@ -24,7 +24,7 @@ A machine takes those behind the leaders' copies, if it has lately had a moment 
 
 At first that time ran from the notice. Replacements that came 10 s late then made 105 of 200 shards stop their writes needlessly. It now begins again whenever the machines that stay have doubled (`TestLeadersGetTheFirstUseOfLateReplacements`).
 
-A model tester found the same on real processes, where it lost up to 378 of 1,000 shards against none (`test/faults/late_offers_slow_the_rescue.py`). With the remedy none was lost in four runs, with 11 to 15.5 s left. At 15.5 s, 71 and 89 writes failed, against 30 before any of this.
+A model tester found the same on real processes, where it lost up to 378 of 1,000 shards against none (`test/faults/waves/late_offers_slow_the_rescue.py`). With the remedy none was lost in four runs, with 11 to 15.5 s left. At 15.5 s, 71 and 89 writes failed, against 30 before any of this.
 
 These are the shards that that script lost, of 1,000, with 29 s left. Each pair ran side by side.
 

@@ -32,4 +32,4 @@ A gateway that has never seen the later shard can then use them, until the clust
 A start's question grows by a few bytes for each replica.
 
 **Test.** `TestOldDisksReviveNoShard` with "moved", "a running cell" and "a stopped cell", `TestAFormerSelfServesNoGatewayThatKnowsBetter`, `TestAFormerSelfIsDeletedInWhicheverCell` and
-`TestNoPollIsSettledByAnEarlierConfigurationThanTheRouterKnows`, with the plants of `TestRevivalMutants`. The seeds draw the first two stories. `test/faults/old_cell_revives_moved_shards.py` is the first case.
+`TestNoPollIsSettledByAnEarlierConfigurationThanTheRouterKnows`, with the plants of `TestRevivalMutants`. The seeds draw the first two stories. `test/faults/copies/old_cell_revives_moved_shards.py` is the first case.

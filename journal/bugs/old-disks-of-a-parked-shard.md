@@ -4,7 +4,7 @@
 
 **How it showed.** Shards parked on two on-demand machines, whose disks were imaged. After the shards had grown again, both started from the images, and heard nobody for 3 s.
 They served overwritten values, and up to a quarter of the new writes were lost, under a healthy status.
-Another model tester showed the same with three voters: two old disks, and a third that had been away since (`test/faults/two_old_disks_and_a_returner.py`).
+Another model tester showed the same with three voters: two old disks, and a third that had been away since (`test/faults/copies/two_old_disks_and_a_returner.py`).
 
 **Cause.** Doubtful voters elected a leader if all agreed. That needs a good disk in every majority, and two old disks are a majority of two voters, or of three. Only a lone voter was barred.
 The other guard was a wait of one second for the cell's answers.
@@ -17,4 +17,4 @@ Larger configurations [wait for answers](old-disks-of-a-moved-shard.md).
 **Cost.** If both voters of a parked shard lose power together, or two of three, the shard needs `recover`. Before, it came back by itself. The same holds for a reboot of both after `SIGUSR1`, if no third machine is left to witness the stops.
 Restarts of the processes, and a power loss of one at a time, cost nothing.
 
-**Test.** `TestOldDisksReviveNoShard` with "parked on two" and "down to three", each with a planted bug. The seeds draw both stories. `TestTwoOldDisksCannotCarryAtOnce` now covers every size. `test/faults/two_old_anchors.py` is the first case.
+**Test.** `TestOldDisksReviveNoShard` with "parked on two" and "down to three", each with a planted bug. The seeds draw both stories. `TestTwoOldDisksCannotCarryAtOnce` now covers every size. `test/faults/copies/two_old_anchors.py` is the first case.

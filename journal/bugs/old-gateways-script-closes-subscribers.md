@@ -17,4 +17,4 @@
 
 **Cost.** One more lookup for each staged bell.
 
-**Test.** `TestABellThatAnOldGatewayStagesKeepsItsSerial`, `TestNoImageHasAWithheldReply` and `test/faults/old_gateways_script_closes_subscribers.py`. All failed before the fix.
+**Test.** `TestABellThatAnOldGatewayStagesKeepsItsSerial`, `TestNoImageHasAWithheldReply` and `test/faults/upgrades/old_gateways_script_closes_subscribers.py`. All failed before the fix.

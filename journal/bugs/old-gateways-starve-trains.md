@@ -7,4 +7,4 @@
 **Fix.** The leader says that an old gateway has the lock. That job then does as the old one does: a pipeline goes one command at a time, and a transaction commits in two phases, by age.
 Its tickets can be told from an old gateway's, or new gateways would keep each other in that state after the last old one had gone.
 
-**Test.** `test/faults/old_gateways_starve_trains.py`: 348 failures before, and none in three runs after.
+**Test.** `test/faults/upgrades/old_gateways_starve_trains.py`: 348 failures before, and none in three runs after.

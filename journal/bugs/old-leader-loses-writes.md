@@ -12,7 +12,7 @@ The copy then ends, votes and takes the lead. In 13 runs of 13 no write was lost
 **What else was tried.** Telling it only in the last 15 s, to spare the writes of most copies, lost 1 to 29 writes in 3 runs of 13.
 Upgraded nodes cannot take the lead sooner, since they do not vote yet. Where one does, 0.8 already hands over to it.
 
-**A stall that the fix brought.** A model tester replaced a whole fleet of 0.8 with one notice, and writes stalled for 2.5 s or failed (`test/faults/upgrade_by_replacement_stops_writes.py`).
+**A stall that the fix brought.** A model tester replaced a whole fleet of 0.8 with one notice, and writes stalled for 2.5 s or failed (`test/faults/upgrades/upgrade_by_replacement_stops_writes.py`).
 With one deadline, 0.8 holds its writers back by itself. So it is now told only if it outlasts three other doomed machines by over 3 s.
 The loss stayed away in four runs of four, and the stall in seven of eight, on a very busy box. Six of the seven ran a build that would have crashed on sending the message. The eighth stalled for 2.5 s, and was not traced. The build before the fix held in six of six.
 
@@ -22,4 +22,4 @@ The loss stayed away in four runs of four, and the stall in seven of eight, on a
 A model tester gave deadlines of 30, 32.5 and 35 s, and lost 24 to 64 confirmed writes in 3 runs of 8 on a busy box. The leader is then under 3 s behind the others, so it is not told. A build that always tells it lost writes in 2 of 8, so that is not the whole cause, which was not traced.
 With one deadline for all, a copy that crashes just after its fetch still lacks the writes made during it.
 
-**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with three planted bugs, and `test/faults/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` and `old_leader_between_two_deadlines_loses_writes.py` show what is left.
+**Test.** `TestALateCopyStopsTheWritesOfAnOldLeader`, with three planted bugs, and `test/faults/upgrades/old_leader_loses_writes.py`, [which was wrong](../changed-tests/old-leader.md). `old_leader_writes_off_a_survivor.py` and `old_leader_between_two_deadlines_loses_writes.py` show what is left.

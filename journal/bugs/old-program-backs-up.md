@@ -10,4 +10,4 @@
 
 **Cost.** The command of 0.8 is refused too at format 7, unless the nodes move the data, since its requests look the same as those of 0.7. For that reason 0.7 is not refused at format 6.
 
-**Test.** `TestNoRowsGoToABackupByAnOlderProgram`, and `test/faults/old_tool_backs_up.py`.
+**Test.** `TestNoRowsGoToABackupByAnOlderProgram`, and `test/faults/upgrades/old_tool_backs_up.py`.

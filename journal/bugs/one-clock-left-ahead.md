@@ -1,6 +1,6 @@
 # One clock that was left ahead after a mended jump ruled for ten minutes
 
-**Closed by** [running time](../running-time.md). No time is held over any more, and no wall clock moves a lifetime. `test/faults/one_clock_left_ahead.py`, `TestOnlyAMajorityOfTheCellChangesTheDate`. The rest is as it stood before.
+**Closed by** [running time](../running-time.md). No time is held over any more, and no wall clock moves a lifetime. `test/faults/clocks/one_clock_left_ahead.py`, `TestOnlyAMajorityOfTheCellChangesTheDate`. The rest is as it stood before.
 
 **Found by** a model-made test of the core, which stepped the clocks of real processes.
 
@@ -26,8 +26,8 @@ A second took all above a second below the ceiling for a jump. But a ceiling tha
 |---|---|---|
 | With two of five machines down, `trust-clocks` still deleted 100 of 100 keys | Among a bare majority, one fast clock keeps the agreed time from falling | The command refuses unless fresh readings of a majority show that time |
 | A node that was left 20 s ahead took a true notice for a false alarm, and shards lost their majority. So did all nodes after a jump that was not mended | Each of the three times that must outlive a notice came from its one clock | The time of expiry must outlive it too, so after a true jump a false alarm lasts that much longer |
-| A gateway whose clock jumped 2 s after the nodes' still held the jump. Locks lasted too long, and 28 of 28 writes landed after their `UNKNOWN` | It had followed the nodes before its own clock told of a jump | It holds nothing that its own clock had not reached (`TestAGatewayHoldsNoJumpThatItsClockJoinedLate`, `test/faults/gateway_jumps_last.py`) |
-| So did a gateway whose clock had been an hour ahead all along, and 1 of 40 confirmed writes was overwritten | Its own clock never jumped, and had reached any time | While its clock is ahead it holds no higher time than before, so one that always is has no holdover (`TestAGatewayWhoseClockIsAheadAllAlongHoldsNoJump`, `test/faults/gateway_always_ahead.py`) |
+| A gateway whose clock jumped 2 s after the nodes' still held the jump. Locks lasted too long, and 28 of 28 writes landed after their `UNKNOWN` | It had followed the nodes before its own clock told of a jump | It holds nothing that its own clock had not reached (`TestAGatewayHoldsNoJumpThatItsClockJoinedLate`, `test/faults/clocks/gateway_jumps_last.py`) |
+| So did a gateway whose clock had been an hour ahead all along, and 1 of 40 confirmed writes was overwritten | Its own clock never jumped, and had reached any time | While its clock is ahead it holds no higher time than before, so one that always is has no holdover (`TestAGatewayWhoseClockIsAheadAllAlongHoldsNoJump`, `test/faults/clocks/gateway_always_ahead.py`) |
 
 **Cost.** A gateway whose readings are over 10 s old, as after a pause, may need one more round trip for a write.
 A node that is left ahead after a jump of under a second, which the cell believes, still holds that for ten minutes. A gateway that is left up to 10 s ahead still lengthens lifetimes by that for ten minutes, if it started during the jump or the jump outlasted ten minutes.

@@ -10,4 +10,4 @@
 
 **Cost.** After a stall of a second, a leader holds writes for one round trip.
 
-**Test.** `test/faults/one_counter_jumps.py`, `TestNoClockOfOneMachineMovesTheTime`, and the simulation's fault `leapCounter`.
+**Test.** `test/faults/clocks/one_counter_jumps.py`, `TestNoClockOfOneMachineMovesTheTime`, and the simulation's fault `leapCounter`.

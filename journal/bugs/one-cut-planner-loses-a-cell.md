@@ -1,6 +1,6 @@
 # A doomed cell was lost since it could not reach the other cell's planner
 
-**Found by** a model tester, on real processes (`test/faults/one_cut_planner_loses_a_cell.py`).
+**Found by** a model tester, on real processes (`test/faults/waves/one_cut_planner_loses_a_cell.py`).
 
 **How it showed.** All of a cell had 30 s of notice, and reached five of another cell's six machines. No copy was made, and all its shards were lost.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the fixes to replication. It came with the fix of [expiring-fields-starve](expiring-fields-starve.md), and was never released.
 
-**How it showed.** One client took a lease of 40 ms and ran a script of 0.15 s that looked at it. Short locks and scripts that read `TIME`, on other tags, spent about 7 s of 15 in calls of over 50 ms (`test/faults/long_script_holds_shard.py`).
+**How it showed.** One client took a lease of 40 ms and ran a script of 0.15 s that looked at it. Short locks and scripts that read `TIME`, on other tags, spent about 7 s of 15 in calls of over 50 ms (`test/faults/commands/long_script_holds_shard.py`).
 
 **Cause.** A large job held the log's time after its first loss to an expiry. A single expiry never starves a job, since its second run finds the key gone.
 

@@ -13,4 +13,4 @@ and every node takes the highest ceiling. `spotkv trust-clocks` armed it in the 
 
 **Cost.** A cell whose frames are over 10 s late at its start, or late for all of its first ten minutes, looks like one whose clocks have jumped. In those ten minutes, a clock that is up to 10 s fast can still vouch for a jump of as much.
 
-**Test.** `TestOneClockThatWasFastAtAStartVouchesForNoJump`, and `test/faults/once_fast_clock_voids_ceiling.py`.
+**Test.** `TestOneClockThatWasFastAtAStartVouchesForNoJump`, and `test/faults/clocks/once_fast_clock_voids_ceiling.py`.

@@ -13,4 +13,4 @@ those entries use up the room that the machine needs to merge and delete. And wh
 
 **Cost.** Those shards have four voters, or three, until there is room. Growth is still refused for about a second.
 
-**Test.** `TestAFullMachineStopsNoShardForLong`, `test/faults/full_machine_refuses.py`.
+**Test.** `TestAFullMachineStopsNoShardForLong`, `test/faults/space/full_machine_refuses.py`.

@@ -24,7 +24,7 @@ A spare also refused any later copy for its first 10 s, since it took the id of 
 The first version let a salvaged copy follow a leader that `recover` had made, whose log fits but whose configuration does not. Two other stories panicked on that.
 Refusing writes once only one pool stays was weighed. It would stop every shard of a wave until its replacements had joined.
 
-**Test.** `test/faults/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.
+**Test.** `test/faults/waves/one_pool_keeps_one_copy.py`, `TestAShardOnOnePoolOutlivesItsVoter`, `TestSpareCopiesGiveWayToARescue` and the story `salvage_of_a_spare_copy`, with plants in `test/mutants/spares_test.go`.
 
 **A loss that the fix brought.** A copy was spare if the voters of *its own* configuration stayed. Once its shard had been rescued elsewhere, that configuration was stale, so it never gave way, and shards without a spare found no room: in 4 seeds of 30 of `TestSpareCopiesGiveWayToARescue`.
 Now any member tells the copy who leads, and it is spare while that machine stays. Forty seeds of forty hold.

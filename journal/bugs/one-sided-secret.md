@@ -2,7 +2,7 @@
 
 **Found by** a model-made review of the design, and then shown on real processes.
 
-**How it showed.** A gateway that had missed the second step of a rotation logged "check the seeds". `status` said "no answer", and `init` waited for ever (`test/faults/one_sided_secret.py`).
+**How it showed.** A gateway that had missed the second step of a rotation logged "check the seeds". `status` said "no answer", and `init` waited for ever (`test/faults/access/one_sided_secret.py`).
 
 **Cause.** Under TLS 1.3 the dialling side's handshake returns before the other side has judged its certificate. The alert came at the first read, and passed for an ordinary close.
 

@@ -17,4 +17,4 @@ A machine's id or a file's inode would show a copied folder, but a volume that i
 
 **Cost.** The shards wait for the absent machines, or for `recover`.
 
-**Test.** `test/faults/orderly_reboot_waits_for_others.py`, which is expected to fail.
+**Test.** `test/faults/stops/orderly_reboot_waits_for_others.py`, which is expected to fail.

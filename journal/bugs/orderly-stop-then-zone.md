@@ -20,4 +20,4 @@ The last nodes of a cell that is stopped one by one have only the few that still
 
 **Cost.** A start makes up to 16 machines save their identities, where it was six. In a cell of seven, some nodes take five witnesses so as to outlast its largest zone. After a reboot those can do without one, where it was two.
 
-**Test.** `TestAnOrderlyStopOutlastsWhatACrashDoes`, of whose 15 cases eight failed before. `TestAStopIsNotResumedBothInPlaceAndElsewhere` has a planted bug. `test/faults/graceful_stop_then_zone.py` is the first case.
+**Test.** `TestAnOrderlyStopOutlastsWhatACrashDoes`, of whose 15 cases eight failed before. `TestAStopIsNotResumedBothInPlaceAndElsewhere` has a planted bug. `test/faults/stops/graceful_stop_then_zone.py` is the first case.

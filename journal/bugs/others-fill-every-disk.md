@@ -21,4 +21,4 @@ Then, and with all five filled at once, all 60,000 keys were deleted and new one
 **Cost.** 64 MiB of disk on each node with over 512 MiB of rows. A machine that gives the file up for one shard stops the growth of all its shards, until keys are deleted, other voters have room, or the planner has relieved it. If it is then passed over, writes use that space up, and a later drop has no reserve.
 [A program that goes on writing](others-keep-filling.md) takes that space too.
 
-**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, `test/faults/others_fill_every_disk.py`, `filled_beside_a_dead_voter.py`, `brief_third_spends_the_reserve.py`.
+**Test.** `TestTheReserveIsSpentOnlyForAShardThatCannotDoWithoutTheMachine`, `TestAStoreWithManyRowsTakesTheReserveOnAnEmptyDisk`, `test/faults/space/others_fill_every_disk.py`, `filled_beside_a_dead_voter.py`, `brief_third_spends_the_reserve.py`.

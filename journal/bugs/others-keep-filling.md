@@ -13,4 +13,4 @@ or if the deletes use the reserve up before a merge fits, as with replicas of ov
 
 **Cost.** None.
 
-**Test.** `test/faults/others_keep_filling.py`, which is expected to fail.
+**Test.** `test/faults/space/others_keep_filling.py`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of founding, recovery and the status.
 
-**How it showed.** Three of five pools went silent, the planner with them. The status listed 8 survivors with 0 replicas while they held 160, and machines wanted fell from 4 a pool to 2 (test/faults/outage_looks_empty.py).
+**How it showed.** Three of five pools went silent, the planner with them. The status listed 8 survivors with 0 replicas while they held 160, and machines wanted fell from 4 a pool to 2 (test/faults/operating/outage_looks_empty.py).
 
 **Cause.** Replicas and bytes were summed from leaders' reports only, and there were no leaders.
 

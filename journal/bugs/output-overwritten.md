@@ -1,6 +1,6 @@
 # An export or a backup replaced another
 
-**Found by** a model-made test of backups, imports and upgrades (`test/faults/export_replaces_a_file.py`, `test/faults/two_backups_one_place.py`).
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/backups/export_replaces_a_file.py`, `test/faults/backups/two_backups_one_place.py`).
 
 **How it showed.** A file that appeared during an export was replaced. Two backups to one place both exited with 0 in 55 of 150 tries, and the manifest had only one.
 

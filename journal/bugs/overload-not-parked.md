@@ -2,7 +2,7 @@
 
 **Found by** a model-made test that followed earlier testers' leads.
 
-**How it showed.** Three followers got 30 s of notice while writers overloaded the leader's link of 100 Mbit/s. After the deadline no key could be read (`test/faults/overload_not_parked.py`).
+**How it showed.** Three followers got 30 s of notice while writers overloaded the leader's link of 100 Mbit/s. After the deadline no key could be read (`test/faults/waves/overload_not_parked.py`).
 
 **Cause.** Writes stopped only when parking began, 3 s before the deadline. The entries on their way were bounded by memory alone, which at that rate was over ten seconds of them, and more on a larger node. Parking's entries waited behind them.
 

@@ -20,4 +20,4 @@ A node kept only the last claim that it had sent back, so of two such jobs one b
 **Cost.** A write that waits while a later one of its group of tags lands takes one more round trip, and loses its place in the queue for a worker. A light job may be evaluated twice.
 Loads of scripts, transactions and `INCR`s on one tag through three gateways differed by no more than their runs did from each other, which was up to a factor of three on shared cores.
 
-**Test.** `TestAWriteThatIsOvertakenWhileItWaitsGoesBackToItsGateway`, `TestASlowJobIsNotSentBackForWritesThatWaitBehindItOrSpareItsRows`, `TestAJobThatIsSentBackKeepsItsClaim`, `test/faults/given_up_while_waiting.py`. For the second fix, `TestARunningScriptGoesBackForALaterWriteThatChangesNothing` and `TestJobsThatAreSentBackTogetherEachKeepTheirClaim`.
+**Test.** `TestAWriteThatIsOvertakenWhileItWaitsGoesBackToItsGateway`, `TestASlowJobIsNotSentBackForWritesThatWaitBehindItOrSpareItsRows`, `TestAJobThatIsSentBackKeepsItsClaim`, `test/faults/late_writes/given_up_while_waiting.py`. For the second fix, `TestARunningScriptGoesBackForALaterWriteThatChangesNothing` and `TestJobsThatAreSentBackTogetherEachKeepTheirClaim`.

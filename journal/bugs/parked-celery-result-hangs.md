@@ -10,4 +10,4 @@
 
 **Cost.** That of the other fix.
 
-**Test.** `TestCeleryReadsAResultWhileItsSubscriptionWaits`, `test/faults/parked_celery_result_hangs.py`.
+**Test.** `TestCeleryReadsAResultWhileItsSubscriptionWaits`, `test/faults/workers/parked_celery_result_hangs.py`.

@@ -13,5 +13,5 @@ It holds no row, and its kind of entry is an old one, so it needs no new format.
 
 **Cost.** Up to 120 empty writes for a shard, and an entry in a parked shard for each fence.
 
-**Test.** `TestAFenceIsSavedBeforeItsShardParks`, `TestAParkedShardIsNotPolledForAFenceForLong`, the story `fence_while_parked`; `test/faults/parked_fenced_read.py`, `unknown_then_parked.py`.
+**Test.** `TestAFenceIsSavedBeforeItsShardParks`, `TestAParkedShardIsNotPolledForAFenceForLong`, the story `fence_while_parked`; `test/faults/late_writes/parked_fenced_read.py`, `unknown_then_parked.py`.
 [A transaction that committed as its shard parked](commit-as-a-shard-parks.md) kept keys from being read too.

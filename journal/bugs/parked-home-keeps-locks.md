@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of transactions across tags.
 
-**How it showed.** A wave parked one of two cells. Clients kept trying `MSET` over a key in each, and their gateway was killed. The healthy cell's keys stayed locked for as long as the other was parked (`test/faults/parked_home_locks.py`).
+**How it showed.** A wave parked one of two cells. Clients kept trying `MSET` over a key in each, and their gateway was killed. The healthy cell's keys stayed locked for as long as the other was parked (`test/faults/transactions/parked_home_locks.py`).
 
 **Cause.** A participant asks the home, which must log an abort before it may answer *release*. A parked shard logged nothing.
 

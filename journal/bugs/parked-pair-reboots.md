@@ -13,4 +13,4 @@ The two have the same disks and hear the same as after the reboot. So that is [t
 
 **Cost.** The shards need `recover`.
 
-**Test.** `test/faults/parked_pair_reboots.py`, which is expected to fail.
+**Test.** `test/faults/stops/parked_pair_reboots.py`, which is expected to fail.

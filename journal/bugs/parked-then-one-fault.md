@@ -36,4 +36,4 @@ as leader and as follower, idle and under load. With one voter to stay, the shar
 
 **Cost.** The shard waits for the machine, or for `recover`.
 
-**Test.** `test/faults/parked_then_one_fault.py` and `TestOpenBugAShardLosesTheVoterThatItIsParkingOn`, which are expected to fail. `TestAShardDoesNotParkOnAVoterThatHasJustFallenSilent` passes.
+**Test.** `test/faults/waves/parked_then_one_fault.py` and `TestOpenBugAShardLosesTheVoterThatItIsParkingOn`, which are expected to fail. `TestAShardDoesNotParkOnAVoterThatHasJustFallenSilent` passes.

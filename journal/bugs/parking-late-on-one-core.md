@@ -1,6 +1,6 @@
 # Thousands of shards on one core do not always park in time (open)
 
-**Found by** `test/faults/many_shards_park.py`: five nodes share one core and 8,000 shards, and four get 30 s of notice.
+**Found by** `test/faults/waves/many_shards_park.py`: five nodes share one core and 8,000 shards, and four get 30 s of notice.
 
 **How it shows.** Some shards have not parked by the deadline, and need `recover`. Sometimes the status first counts all as parked, and reads get `NOTAPPLIED` ("a leader that does not answer").
 In the one such run that was traced, the status then showed 834 as unavailable, so it is the same loss.

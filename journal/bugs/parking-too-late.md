@@ -12,4 +12,4 @@
 
 **Cost.** In such a wave some shards refuse writes earlier. A node with a long line commits 16 more entries a second.
 
-**Test.** `TestEveryShardParksInTime` and `test/faults/many_shards_park.py`.
+**Test.** `TestEveryShardParksInTime` and `test/faults/waves/many_shards_park.py`.

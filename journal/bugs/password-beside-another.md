@@ -17,5 +17,5 @@ Starting without the short line would lock its clients out of a gateway that rep
 
 **Cost.** That of the mark.
 
-**Test.** `TestAPasswordOfAnyFormCanRotate`, `TestAShortPasswordThatIsInUseCanRotate`, `TestAFileWithAShortStrayLineIsRefused`; `test/faults/password_rotation.py`, `rotate_generated_password.py`.
+**Test.** `TestAPasswordOfAnyFormCanRotate`, `TestAShortPasswordThatIsInUseCanRotate`, `TestAFileWithAShortStrayLineIsRefused`; `test/faults/access/password_rotation.py`, `rotate_generated_password.py`.
 For a start in the middle of a rotation, `TestAProcessStartsWhileAShortPasswordRotates` and `short_password_at_start.py`.

@@ -19,4 +19,4 @@ The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.
 
 **Cost.** None.
 
-**Test.** `test/faults/phpredis_hides_errors.py`, which is expected to fail. `phpredis_reads_wait.py` has its reads, which pass. Both need `php` and `php-redis`.
+**Test.** `test/faults/libraries/phpredis_hides_errors.py`, which is expected to fail. `phpredis_reads_wait.py` has its reads, which pass. Both need `php` and `php-redis`.

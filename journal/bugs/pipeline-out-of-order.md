@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** In 323 of 5,747 reads, an id was in its queue before the order that the same pipeline had written first (`test/faults/across_tags.py`).
+**How it showed.** In 323 of 5,747 reads, an id was in its queue before the order that the same pipeline had written first (`test/faults/transactions/across_tags.py`).
 
 **Cause.** A connection's commands kept their order only within a tag.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** A node's shards served, but the status called them unavailable and advised `recover`. Nothing repaired them (`test/faults/planner_link_cut.py`).
+**How it showed.** A node's shards served, but the status called them unavailable and advised `recover`. Nothing repaired them (`test/faults/network/planner_link_cut.py`).
 
 **Cause.** The node took the next in line for planner, which dropped its reports.
 

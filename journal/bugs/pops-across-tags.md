@@ -13,4 +13,4 @@ A script that reads collections in turn gets them all at once only if they have 
 
 **Fix.** The commands now [run at the collection's shard](../beside-the-data.md), and the guesses are gone. 200 scattered `ZRANGE`s take at most 6 calls.
 
-**Test.** `TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds`, `TestScatteredStepsInLargeCollectionsTakeFewRounds`; `test/faults/pops_across_tags.py` and `one_pop_fetches_all.py`.
+**Test.** `TestManyPopsAndDrawsOfALargeCollectionTakeFewRounds`, `TestScatteredStepsInLargeCollectionsTakeFewRounds`; `test/faults/transactions/pops_across_tags.py` and `one_pop_fetches_all.py`.

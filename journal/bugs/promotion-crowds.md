@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** A promotion left three voters in one zone or family, whose loss then took the majority (`test/faults/promotion_crowds_zone.py`, `test/faults/standby_crowds_zone.py`, `test/faults/promotion_crowds_family.py`).
+**How it showed.** A promotion left three voters in one zone or family, whose loss then took the majority (`test/faults/placement/promotion_crowds_zone.py`, `test/faults/placement/standby_crowds_zone.py`, `test/faults/placement/promotion_crowds_family.py`).
 
 **Cause.** Only repairs looked at the spread, and standbys were placed by zone alone.
 

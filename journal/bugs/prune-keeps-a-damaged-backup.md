@@ -12,4 +12,4 @@
 
 **Cost.** One listing for each such folder.
 
-**Test.** `TestPruningDeletesNothingIfAKeptBackupLacksAFile`, which failed before, and `test/faults/prune_keeps_only_a_damaged_backup.py`.
+**Test.** `TestPruningDeletesNothingIfAKeptBackupLacksAFile`, which failed before, and `test/faults/backups/prune_keeps_only_a_damaged_backup.py`.

@@ -1,6 +1,6 @@
 # A range of few, long members could not be removed
 
-**Found by** a model-made test of the clients (`test/faults/range_of_long_members.py`).
+**Found by** a model-made test of the clients (`test/faults/transactions/range_of_long_members.py`).
 
 **How it showed.** Removing 3,900 members of 8 kB from a sorted set passed the limit on bytes written. Removing 4,100 worked.
 

@@ -13,4 +13,4 @@ and each sent the whole image again. That was 253 MB and 152 MB, for a few MB of
 
 **Cost.** Commands that needed just one more round may move about twice the bytes. Collections of over 9 MiB in all still come one by one.
 
-**Test.** `TestReadsOfManySmallCollectionsTakeFewRounds`, and `test/faults/reads_of_many_collections.py`.
+**Test.** `TestReadsOfManySmallCollectionsTakeFewRounds`, and `test/faults/transactions/reads_of_many_collections.py`.

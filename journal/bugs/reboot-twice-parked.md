@@ -16,4 +16,4 @@ Erasing the mark, as a plain stop does, was not built: replicas that had been ad
 **Cost.** One more round with the witnesses after such a stop. Earlier releases refuse the record, so it is written only from cluster format 5.
 The record vouches for what the first stop did. A replica that was admitted anew while the claim was open has only the mark, and is doubtful after a reboot, as before.
 
-**Test.** `TestAClaimOutlastsRestarts`, `TestAClaimOutlastsARebootAtAnyMoment`, `TestOnlyOneSuccessorTakesOverAClaim` and `test/faults/reboot_twice_parked.py`.
+**Test.** `TestAClaimOutlastsRestarts`, `TestAClaimOutlastsARebootAtAnyMoment`, `TestOnlyOneSuccessorTakesOverAClaim` and `test/faults/stops/reboot_twice_parked.py`.

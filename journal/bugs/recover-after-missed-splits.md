@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of growth ([the review](../growth-review.md)).
 
-**How it showed.** Two nodes returned on disks from before most splits, and the other machines were lost while one caught up. `recover` failed each time with "the replica has changed since it was inspected" (test/faults/recover_after_missed_splits.py).
+**How it showed.** Two nodes returned on disks from before most splits, and the other machines were lost while one caught up. `recover` failed each time with "the replica has changed since it was inspected" (test/faults/recover/recover_after_missed_splits.py).
 Given a spare machine it succeeded, in the simulation, but recreated a shard empty whose rows a survivor had.
 
 **Cause.** There were two.

@@ -20,4 +20,4 @@ A machine is passed over, and named, if one that answers has its name or address
 
 **Cost.** The operator must give that command, or make sure that the machines are off.
 
-**Test.** `test/faults/recover_cut_off_majority.py`, which shows the term. `recover_switches_off.py` plays it with the command, and passes. `TestRecoverGoesByWhatTheOnlySurvivorHasHeard` in `internal/ops/admin`, and `TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre` in `internal/core/node`.
+**Test.** `test/faults/recover/recover_cut_off_majority.py`, which shows the term. `recover_switches_off.py` plays it with the command, and passes. `TestRecoverGoesByWhatTheOnlySurvivorHasHeard` in `internal/ops/admin`, and `TestALeaderThatHearsOfItsFenceSaysWhereItsWritesAre` in `internal/core/node`.

@@ -18,4 +18,4 @@ To wait only for the home's decision would not do, since the home may be the sha
 **Cost.** With calls of 1 ms, a lone write across shards takes 2 ms for 1, and two calls to each shard for one and a bit. An ordered pipeline across tags pays that for each batch. Throughput on real processes was not measured.
 If a shard goes away between the rounds, or both do not fit in the hold, a write that has committed gets `UNKNOWN`.
 
-**Test.** `txn/confirm_test.go`, whose three tests failed before, and `test/faults/recover_drops_a_sound_shards_part.py`. `TestAPlanNamesTheSoundShardsWhoseTransactionsItMayDrop` has the plan.
+**Test.** `txn/confirm_test.go`, whose three tests failed before, and `test/faults/recover/recover_drops_a_sound_shards_part.py`. `TestAPlanNamesTheSoundShardsWhoseTransactionsItMayDrop` has the plan.

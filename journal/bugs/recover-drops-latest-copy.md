@@ -12,4 +12,4 @@
 
 **Cost.** Such a shard waits for the operator. No tool reads the rows that are kept.
 
-**Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, and `test/faults/recover_drops_latest_copy.py`.
+**Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, and `test/faults/recover/recover_drops_latest_copy.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** The cell's other lost shards wait for a second command. Damage that shows only after the fence holds nothing back.
 
-**Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, and `test/faults/recover_fences_sound_copies.py`.
+**Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, and `test/faults/recover/recover_fences_sound_copies.py`.

@@ -18,4 +18,4 @@ But in both runs that looked, the shard was not healthy 40 s later, with a copy 
 If the block goes bad between the read and the first copy, the operator must still stop that node and give it up too. A second `recover` fails and says so (`TestRecoverFailsBesideARebuiltCopyThatHasGoneBad`, `rebuilt_copy_goes_bad.py`).
 
 **Test.** `TestRecoverBesideABadBlock` in `internal/ops/admin`, `TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend` in `internal/core/node`, `TestAMendNeedsNoLeaderToBringTwoReplicasToOneEntry` in `internal/core/replica`,
-`TestVerifyFindsABlockThatNothingHasRead` in `internal/driver/store`, and `test/faults/recover_from_bad_block.py`.
+`TestVerifyFindsABlockThatNothingHasRead` in `internal/driver/store`, and `test/faults/recover/recover_from_bad_block.py`.

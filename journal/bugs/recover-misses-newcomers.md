@@ -10,4 +10,4 @@
 
 **Cost.** A second census before shards are rebuilt. It takes a timeout if a seed is dead, and another if an unfenced machine is silent.
 
-**Test.** `TestRecoverAsksTheMachinesThatJoinWhileTheLostAreSwitchedOff`, which failed before, and `test/faults/recover_misses_machines_that_join.py`.
+**Test.** `TestRecoverAsksTheMachinesThatJoinWhileTheLostAreSwitchedOff`, which failed before, and `test/faults/recover/recover_misses_machines_that_join.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** After a cell's death, `recover` waits about ten seconds for that, and about twenty before it refuses. Beside a planner of 0.8 it needs a new node in that cell.
 
-**Test.** `TestRecoverRefusesAnAddedCellOfWhichNothingAnswers`, `TestRecoverSwitchesOffAllOfAnAddedCellThatNoPlannerHears` and `test/faults/recover_wipes_unreachable_cell.py`.
+**Test.** `TestRecoverRefusesAnAddedCellOfWhichNothingAnswers`, `TestRecoverSwitchesOffAllOfAnAddedCellThatNoPlannerHears` and `test/faults/recover/recover_wipes_unreachable_cell.py`.

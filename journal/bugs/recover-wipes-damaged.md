@@ -12,4 +12,4 @@
 
 **Cost.** The shard stays down, and no tool reads the rows that are kept. A damaged copy was still [dropped for a readable one with a shorter log](recover-drops-latest-copy.md).
 
-**Test.** `TestRecoverDeletesNoLastCopyUnasked` in `internal/ops/admin`, `test/faults/recover_wipes_two_damaged.py` and `recover_wipes_one_damaged.py`.
+**Test.** `TestRecoverDeletesNoLastCopyUnasked` in `internal/ops/admin`, `test/faults/recover/recover_wipes_two_damaged.py` and `recover_wipes_one_damaged.py`.

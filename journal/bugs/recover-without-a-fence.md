@@ -13,4 +13,4 @@ And a machine needed no fence if a live one had its name and address. That is al
 
 **Cost.** Scripts that run `recover` need a flag. Each row of the atlas grows by those three strings and an id for each machine; the traffic was not measured. Gateways get none of that.
 
-**Test.** `internal/ops/admin/guards_test.go` and `TestANewcomerToALostCellKnowsWhatItsMachinesAreCalled`. `test/faults/recover_cut_off_majority.py` and `fence_command_gets_no_name.py`.
+**Test.** `internal/ops/admin/guards_test.go` and `TestANewcomerToALostCellKnowsWhatItsMachinesAreCalled`. `test/faults/recover/recover_cut_off_majority.py` and `fence_command_gets_no_name.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `Rights.Recheck` reads the whole transaction through `Sources`, and encodes it anew. Every other reader does so too, but for `First`, and a first command is never a repeat.
 
-**Test.** `TestAChangeOfRightsReachesEachCallOfAQueuedScript`; `test/faults/reload_in_a_multi_ends_gateway.py`.
+**Test.** `TestAChangeOfRightsReachesEachCallOfAQueuedScript`; `test/faults/transactions/reload_in_a_multi_ends_gateway.py`.

@@ -1,6 +1,6 @@
 # The last nodes to stop moved shards into one zone
 
-**Found by** `test/faults/graceful_stop_then_zone.py`, in 2 of 15 runs on a busy machine.
+**Found by** `test/faults/stops/graceful_stop_then_zone.py`, in 2 of 15 runs on a busy machine.
 
 **How it showed.** All nodes got `SIGUSR1`, and were started again without one zone. 3 and 6 of 60 shards stayed down.
 
@@ -14,4 +14,4 @@ At first being at risk stood for stopping. A model tester gave every machine a c
 
 **Cost.** None is known. Nodes of 0.8 do not set the mark.
 
-**Test.** `TestNoShardIsRepairedWhileItsCellStops`, with a plant. `TestHintsForEveryMachineDelayNoRepair` and `test/faults/hints_delay_standbys.py`.
+**Test.** `TestNoShardIsRepairedWhileItsCellStops`, with a plant. `TestHintsForEveryMachineDelayNoRepair` and `test/faults/waves/hints_delay_standbys.py`.

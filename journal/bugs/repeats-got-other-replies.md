@@ -16,7 +16,7 @@
 
 **Cost.** One more small row for such a transaction, and one more lock for each that spans shards. Speed was not measured.
 
-**Test.** `TestARepeatHasItsTokensReplyInItsOwnPlace`; `test/faults/go_repeat_shifts_replies.py`.
+**Test.** `TestARepeatHasItsTokensReplyInItsOwnPlace`; `test/faults/libraries/go_repeat_shifts_replies.py`.
 
 ## A limit's error
 
@@ -28,4 +28,4 @@
 
 **Cost.** One that is really too large is refused after two attempts.
 
-**Test.** `TestTheRepeatOfALargeOrderGetsItsFirstReply`; `test/faults/repeat_of_large_order_refused.py`.
+**Test.** `TestTheRepeatOfALargeOrderGetsItsFirstReply`; `test/faults/transactions/repeat_of_large_order_refused.py`.

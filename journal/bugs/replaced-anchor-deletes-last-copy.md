@@ -28,4 +28,4 @@ And it helps only if the log is still there, which nobody keeps for one that is 
 **A wrong guess.** The simulated story first failed on every seed with the fix in. Its shards were so small that ten seconds of log outweighed them, so a snapshot was rightly chosen, and there every snapshot takes an hour.
 
 **Tests.** `TestAReplacedVoterKeepsTheOnlyCopyThatStays`, `TestAnAnchorReturnsByTheLog` (60 seeds of 60), `TestAnAnchorIsAwaitedButNotForEver`, a planted bug for each part,
-and `test/faults/replaced_anchor_returns.py`, which now allows no `recover` and no missing write. Before the fix it had 1 shard of 24 healthy.
+and `test/faults/placement/replaced_anchor_returns.py`, which now allows no `recover` and no missing write. Before the fix it had 1 shard of 24 healthy.

@@ -1,6 +1,6 @@
 # After a pool is replaced, a fifth copy waited two minutes for a zone
 
-**Found by** `test/faults/pool_replaced_in_one_cell.py`, which allows 120 s for each of five pools to heal.
+**Found by** `test/faults/placement/pool_replaced_in_one_cell.py`, which allows 120 s for each of five pools to heal.
 
 **How it showed.** In a cell of five machines, the status said that a shard's fifth copy would be the third in one zone, and waited for a silent machine in another, though the replacement had joined.
 Of the runs that ended, one of two failed so at `79b57b94`, and one of two at `ce999f9`. No write was lost.

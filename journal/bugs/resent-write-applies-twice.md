@@ -9,4 +9,4 @@ The first must count once and the second twice, so no gateway can serve both. Re
 
 **Fix.** The application names the request, with [`ONCE`](../request-tokens.md). That a resend without a token is a new write is a term of the guarantees.
 
-**Test.** `TestAWriteWithATokenThatIsSentAgainAppliesOnce`, `TestOrdersThatAreSentAgainApplyOnce` and `test/faults/resent_orders.py`.
+**Test.** `TestAWriteWithATokenThatIsSentAgainAppliesOnce`, `TestOrdersThatAreSentAgainApplyOnce` and `test/faults/libraries/resent_orders.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** They have four voters until there is room.
 
-**Test.** `test/faults/restart_of_a_filled_node.py`.
+**Test.** `test/faults/space/restart_of_a_filled_node.py`.

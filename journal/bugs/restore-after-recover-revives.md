@@ -10,4 +10,4 @@
 
 **Cost.** Below format 7 such a restore passes through the command.
 
-**Test.** `TestARestoreOfSomeHashesTouchesNoOtherShard`, `TestAPlanHasTheHashesOfOnlyTheShardsThatItRecreates` and `test/faults/restore_after_recover_revives.py`.
+**Test.** `TestARestoreOfSomeHashesTouchesNoOtherShard`, `TestAPlanHasTheHashesOfOnlyTheShardsThatItRecreates` and `test/faults/backups/restore_after_recover_revives.py`.

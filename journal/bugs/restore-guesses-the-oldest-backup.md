@@ -16,6 +16,6 @@ Each folder has a label with its number and cluster. A restore goes down from th
 
 **Cost.** One or two more small reads for each folder that is looked at. Not measured.
 
-**Test.** `internal/ops/backup/newest_test.go`, whose tests all failed before. `test/faults/s3_double_slash.py` and `partial_is_hidden.py`.
+**Test.** `internal/ops/backup/newest_test.go`, whose tests all failed before. `test/faults/backups/s3_double_slash.py` and `partial_is_hidden.py`.
 
 In one of 75 runs of the first, a restore exited with 1, and its error is not on record. That did not show again in 38 runs, or in 200 more rounds of its pruning, backup and restore.

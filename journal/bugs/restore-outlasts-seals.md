@@ -14,4 +14,4 @@
 
 **What is left.** A job that is interrupted more than seven days after its start is not resumed, since its first marks may soon be gone. It is refused with that reason, and `--existing keep` finishes it.
 
-**Test.** `TestAJobOfManyDaysIsNotTakenForFlushed`, and `test/faults/restore_outlasts_seals.py`.
+**Test.** `TestAJobOfManyDaysIsNotTakenForFlushed`, and `test/faults/backups/restore_outlasts_seals.py`.

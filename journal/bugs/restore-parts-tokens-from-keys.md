@@ -12,4 +12,4 @@
 
 **Cost.** A repeat that crosses such a restore gets an error, even if the restore left its keys alone. `overwrite` walks every key of the cluster once; that was not timed. Imports and unfinished restores needed [more](unfinished-restore-keeps-tokens.md).
 
-**Test.** `TestAfterARestoreNoTokenVouchesForAChangeThatMayBeMissing`, `test/faults/restore_and_tokens.py` and `keep_restores_false_tokens.py`.
+**Test.** `TestAfterARestoreNoTokenVouchesForAChangeThatMayBeMissing`, `test/faults/backups/restore_and_tokens.py` and `keep_restores_false_tokens.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A backup may begin again though the last snapshot would have returned.
 
-**Test.** `TestACutIsLostThoughOneVoterIsDead`, and `test/faults/resume_never_restarts.py`.
+**Test.** `TestACutIsLostThoughOneVoterIsDead`, and `test/faults/backups/resume_never_restarts.py`.

@@ -1,6 +1,6 @@
 # `backup --resume` passed off an older backup, or kept a short file
 
-**Found by** a model-made test of backups, imports and upgrades (`test/faults/resume_takes_older_backup.py`, `test/faults/resume_keeps_short_file.py`).
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/backups/resume_takes_older_backup.py`, `test/faults/backups/resume_keeps_short_file.py`).
 
 **How it showed.** A place was used again after its manifest was deleted. The new backup failed early and advised `--resume`, which exited with 0 and last week's keys.
 With a file cut short, `--resume` exited with 0 and a backup that no restore took.

@@ -12,4 +12,4 @@
 
 **Cost.** An application that still uses a deleted password is cut off at the reload, and not at its next connection. Guesses on many connections, and on the HTTP port, are not slowed.
 
-**Test.** `TestAConnectionEndsWithItsPassword`, `TestWrongPasswordsAreSlowed`; `test/faults/revoked_password.py`.
+**Test.** `TestAConnectionEndsWithItsPassword`, `TestWrongPasswordsAreSlowed`; `test/faults/access/revoked_password.py`.

@@ -1,6 +1,6 @@
 # A few thousand small changes were refused as 24 MiB written
 
-**Found by** a model-made test of what a Redis client sees (`test/faults/rewrites_count_as_written.py`).
+**Found by** a model-made test of what a Redis client sees (`test/faults/transactions/rewrites_count_as_written.py`).
 
 **How it showed.** A transaction of 15,000 `ZADD`, or a script that added 15,000 times to one score, passed the limit on bytes written.
 

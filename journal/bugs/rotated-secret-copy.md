@@ -1,6 +1,6 @@
 # A deleted secret went on reading data
 
-**Found by** a model-made test of crashes, hangs and guards (`test/faults/rotated_secret_copy.py`).
+**Found by** a model-made test of crashes, hangs and guards (`test/faults/backups/rotated_secret_copy.py`).
 
 **How it showed.** After a rotation, `spotkv status` with the old secret was refused. An export that held only that secret read on for 48 s, and got all 50 MB.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test with a mock of S3.
 
-**How it showed.** Every upload was refused, where `16adb7a` had worked (`test/faults/s3_directory_bucket.py`).
+**How it showed.** Every upload was refused, where `16adb7a` had worked (`test/faults/backups/s3_directory_bucket.py`).
 
 **Cause.** `Content-MD5` was always sent, and such a bucket refuses it.
 

@@ -1,6 +1,6 @@
 # No backup or restore worked with an HTTPS server that prefers HTTP/2
 
-**Found by** a model-made test of the clients and connectors (`test/faults/s3_http2.py`).
+**Found by** a model-made test of the clients and connectors (`test/faults/backups/s3_http2.py`).
 
 **How it showed.** `backup` and `restore` retried for all of `--patience`, and failed with `malformed HTTP response`. Release `16adb7a` worked.
 

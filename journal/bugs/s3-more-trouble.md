@@ -1,6 +1,6 @@
 # One passing failure of an S3 server ended a backup
 
-**Found by** a model-made test of the clients and connectors (`test/faults/s3_more_trouble.py`).
+**Found by** a model-made test of the clients and connectors (`test/faults/backups/s3_more_trouble.py`).
 
 **How it showed.** One answer of 520, 522 or 524, or one connection that broke within an error reply, failed a backup in 0.2 s despite `--patience`.
 

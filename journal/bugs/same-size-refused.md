@@ -1,6 +1,6 @@
 # A full machine refused overwrites of the same size
 
-**Found by** a model-made test of storage (`test/faults/same_size_refused.py`).
+**Found by** a model-made test of storage (`test/faults/space/same_size_refused.py`).
 
 **How it showed.** On a full machine, `SET` of an equally long value, `DECR` and `HSET` got `NOTAPPLIED` for keys that had last been written some thousands of entries earlier.
 

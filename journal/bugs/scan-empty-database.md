@@ -1,6 +1,6 @@
 # One SCAN of an empty database asked every shard
 
-**Found by** a model-made test of earlier testers' leads (`test/faults/scan_empty_database.py`).
+**Found by** a model-made test of earlier testers' leads (`test/faults/commands/scan_empty_database.py`).
 
 **How it showed.** With 2,001 shards, `SCAN 0` was one call of over 5 s.
 

@@ -1,6 +1,6 @@
 # `SCAN` failed at one large hash tag
 
-**Found by** a model-made test of the documented limits (`test/faults/scan_large_tag.py`).
+**Found by** a model-made test of the documented limits (`test/faults/commands/scan_large_tag.py`).
 
 **How it showed.** With 300,000 names of 75 bytes under one tag, `SCAN 0 COUNT 100` gave `ERR the reply exceeds the limit` each time, so the database could not be listed. A narrow `MATCH` worked.
 

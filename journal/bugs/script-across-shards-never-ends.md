@@ -1,6 +1,6 @@
 # Ordinary scripts on keys of two shards never ended
 
-**Found by** a model-made test of the core, before transactions across tags were released (`test/faults/script_across_tags_never_ends.py`).
+**Found by** a model-made test of the core, before transactions across tags were released (`test/faults/transactions/script_across_tags_never_ends.py`).
 
 **How it showed.** A script that named a key or member by `TIME` or `math.random`, or summed 500 keys that it had not declared, always got `NOTAPPLIED` after 2.5 s, and locked its keys meanwhile.
 

@@ -1,6 +1,6 @@
 # A script across tags is refused while one of its shards' times is ahead
 
-**Closed by** [running time](../running-time.md). A cell's shards share one time that never goes back, and across cells each key is judged by its own. `test/faults/script_between_shard_times.py` passes, as does `TestCommandsAcrossCellsGoByEachKeysOwnTime`. The rest is as it stood before.
+**Closed by** [running time](../running-time.md). A cell's shards share one time that never goes back, and across cells each key is judged by its own. `test/faults/clocks/script_between_shard_times.py` passes, as does `TestCommandsAcrossCellsGoByEachKeysOwnTime`. The rest is as it stood before.
 
 **Found by** a model's reading of `awaitExpiry`, and shown on real processes with stepped clocks.
 
@@ -16,4 +16,4 @@
 | Run at the earliest time | Shows keys that were seen to expire |
 | Judge each key by its own shard's time | Would do, but every command reads one time for all of its keys |
 
-**Test.** `test/faults/script_between_shard_times.py`, which is expected to fail.
+**Test.** `test/faults/clocks/script_between_shard_times.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # Scripts in the same millisecond drew the same random numbers
 
-**Found by** a model-made test of what a Redis client sees (`test/faults/script_random_repeats.py`).
+**Found by** a model-made test of what a Redis client sees (`test/faults/commands/script_random_repeats.py`).
 
 **How it showed.** Eight clients placed orders under ids of 93 bits from `math.random`. Of 8,000 confirmed orders, 6 to 48 were overwritten by another with the same id.
 

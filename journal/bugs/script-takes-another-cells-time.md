@@ -12,4 +12,4 @@
 
 **Cost.** None was measured. Cells that differ by less than that bound still share a time, so a lifetime can be that much longer.
 
-**Test.** `TestAScriptTakesNoOtherCellsTimeThoughTheirLeadsAgree`; `test/faults/script_takes_another_cells_time.py`.
+**Test.** `TestAScriptTakesNoOtherCellsTimeThoughTheirLeadsAgree`; `test/faults/clocks/script_takes_another_cells_time.py`.

@@ -1,6 +1,6 @@
 # A script on two shards got a TIME that another script had
 
-**Found by** a model-made test, before transactions across tags were released (`test/faults/script_time_across_tags.py`).
+**Found by** a model-made test, before transactions across tags were released (`test/faults/clocks/script_time_across_tags.py`).
 
 **How it showed.** A rate limiter named its members by `TIME`. Some callers ran it on two keys and some on one of them, and that one ended with fewer members than calls.
 

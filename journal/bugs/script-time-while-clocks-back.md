@@ -12,4 +12,4 @@
 
 **Cost.** After a true correction, `TIME` stays ahead by the step until `spotkv trust-clocks`, and then stands still for as long, since it never goes back. Before, it stood still for that long at once, in shards that had been written. [The others were right](time-after-a-fast-start.md). Writes take nine more bytes meanwhile.
 
-**Test.** `TestAScriptsTimeRunsOnThoughTheClocksHaveGoneBack`, and `test/faults/script_time_while_clocks_back.py`.
+**Test.** `TestAScriptsTimeRunsOnThoughTheClocksHaveGoneBack`, and `test/faults/clocks/script_time_while_clocks_back.py`.

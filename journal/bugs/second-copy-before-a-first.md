@@ -23,5 +23,5 @@ The order says that it is for a first copy, since a leader must still refuse an 
 
 **What else was weighed.** Holding second copies back until notices are quiet only moves the gap that defeats it. A reserve for first copies parks shards in every wave that needs none, and is too small for the last row.
 
-**Test.** `test/faults/second_copy_before_a_first.py`, `TestEveryShardOfAFullFleetKeepsACopy`, `TestAFirstCopyWaitsForNoSecond` and the story `copies_give_way_to_a_first`, with plants in `test/mutants/firstcopies_test.go`.
+**Test.** `test/faults/waves/second_copy_before_a_first.py`, `TestEveryShardOfAFullFleetKeepsACopy`, `TestAFirstCopyWaitsForNoSecond` and the story `copies_give_way_to_a_first`, with plants in `test/mutants/firstcopies_test.go`.
 Before the fix, four runs on real processes lost 1, 4, 6 and 6 shards.

@@ -1,6 +1,6 @@
 # A second run with `overwrite` missed keys that were changed during the first
 
-**Found by** a model-made test of the operator's tools (`test/faults/rerun_misses_changes.py`).
+**Found by** a model-made test of the operator's tools (`test/faults/backups/rerun_misses_changes.py`).
 
 **How it showed.** 100 keys were spoilt again while the first run went on. The second exited with 0, and left them so.
 

@@ -1,6 +1,6 @@
 # A second run of a restore overlooked a large hash
 
-**Found by** a model-made test of the operator's tools (`test/faults/rerun_timed_hash.py`).
+**Found by** a model-made test of the operator's tools (`test/faults/backups/rerun_timed_hash.py`).
 
 **How it showed.** A restore wrote a hash of 5,000 fields, all but one of them expired, and was interrupted. The hash was then deleted or changed. The second run exited with 0, and left it so.
 

@@ -1,6 +1,6 @@
 # A second run with another `--existing` undid writes, or ended half done
 
-**Found by** a model-made test of the operator's tools (`test/faults/rerun_other_rule.py`).
+**Found by** a model-made test of the operator's tools (`test/faults/backups/rerun_other_rule.py`).
 
 **How it showed.** With `overwrite` added, the second run undid 20 of 20 confirmed writes without `--afresh`. With `overwrite` dropped, it exited with 0 and left over 600 of 1,000 keys spoilt.
 

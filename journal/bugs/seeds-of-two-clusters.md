@@ -1,6 +1,6 @@
 # Given seeds of two clusters, a program took whichever answered first
 
-**Found by** a model-made test of the operator's tools (`test/faults/restore_two_clusters.py`).
+**Found by** a model-made test of the operator's tools (`test/faults/backups/restore_two_clusters.py`).
 
 **How it showed.** `restore --existing overwrite` rolled back a write in the live cluster in 11 of 20 runs, with an exit of 0. A gateway with such seeds served the old cluster in 10 of 20 starts.
 With one DNS name that had an address in each cluster, `status`, `drain`, a gateway and a new node all went ahead.
@@ -19,4 +19,4 @@ The first form held the frames themselves, which the loop reuses after each step
 A stale seed whose address now belongs to another cluster with the same secret stops a start.
 
 **Test.** `TestSeedsOfTwoClustersAreRefused` in `dispatch` and in `admin`, `TestASilentSeedStopsNoStartAndChangesNoCluster`, `TestANewNodeRefusesSeedsOfTwoClusters`, `TestEveryAddressOfANameIsAskedForItsCluster`;
-`test/faults/gateway_two_clusters.py`, `name_of_two_clusters.py` and `restore_two_clusters.py`.
+`test/faults/operating/gateway_two_clusters.py`, `name_of_two_clusters.py` and `restore_two_clusters.py`.

@@ -15,4 +15,4 @@ So it would every later one, for as long as they borrow from that file.
 
 The reads from an offset went with it, and so did the digests' own checksum.
 
-**Tests.** `TestTheNextBackupDoesWithoutADamagedBase` and `test/faults/series_inherits_damage.py`.
+**Tests.** `TestTheNextBackupDoesWithoutADamagedBase` and `test/faults/backups/series_inherits_damage.py`.

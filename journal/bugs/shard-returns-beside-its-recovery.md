@@ -20,4 +20,4 @@ A rerun's refusal at first said that waiting would not help if no lost machine w
 A node that restarts just before the last inspection holds it up for 1 s, or 10 s if no other cell answers. A node of release 0.8 never waits for other cells, and ignores the new field.
 
 **Test.** `TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt` and the two `TestVotersThat…`, each with a planted bug. `TestOnlyTheInspectionAfterTheFenceBinds` covers the command.
-`test/faults/voters_restart_beside_recover.py` at first held the command up in its last inspection. That failed on `a5f2e37d`, and held on `9f7b2911`. The command has since gained a second census, which refuses that delay, so the check now kills it after its fence.
+`test/faults/recover/voters_restart_beside_recover.py` at first held the command up in its last inspection. That failed on `a5f2e37d`, and held on `9f7b2911`. The command has since gained a second census, which refuses that delay, so the check now kills it after its fence.

@@ -22,4 +22,4 @@ Such a reply is now a limit on the whole request, so nothing behind it runs. Fro
 
 A new gateway of a cluster that is still at format 6 gives each script its own call.
 
-**Test.** Two more cases of `TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder`, `TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace` with its plant, and `test/faults/short_stall_reruns_and_drops.py`.
+**Test.** Two more cases of `TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder`, `TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace` with its plant, and `test/faults/workers/short_stall_reruns_and_drops.py`.

@@ -1,6 +1,6 @@
 # Commands of many short words took a gateway past its memory
 
-**Found by** a model's reading of the gateway's count of memory, and then measured (`test/faults/short_words.py`).
+**Found by** a model's reading of the gateway's count of memory, and then measured (`test/faults/memory/short_words.py`).
 
 **How it showed.** At `--memory-mb 256`, 1,500 clients with unfinished commands of 60,000 empty words took a gateway to 1,018 MiB. Finished ones of 10,000 words took it to 676.
 

@@ -2,7 +2,7 @@
 
 **Found by** model-made tests of the operator's tools, and of replication and membership.
 
-**How it showed.** Eight machines got `SIGTERM` 0.3 s apart, and booted again. No shard had a leader until `recover --accept-data-loss` (`test/faults/shutdown_all.py`).
+**How it showed.** Eight machines got `SIGTERM` 0.3 s apart, and booted again. No shard had a leader until `recover --accept-data-loss` (`test/faults/stops/shutdown_all.py`).
 
 **Cause.** Each shard parked on the voter with the latest deadline, which gained it moments. That node had no witnesses left for a stop record, and a lone voter without a proof never counts.
 
@@ -29,4 +29,4 @@ At first the departed were named only if under two others still ran. A model tes
 **Cost.** A shard still parks on the last machine if that gets its signal only after the others have under 3 s left, and then needs that machine back.
 If the others were ended for good by `SIGTERM`, and the last four or fewer are stopped by it before they have forgotten those, their restart can need `recover` even without a reboot. A last node of release 0.7 still leaves no record (`half_upgraded_old_node_last.py`, which is expected to fail).
 
-**Test.** The story `parking_with_nowhere_to_go`, `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/shutdown_far_apart.py` and `half_upgraded_shutdown.py`. The longer wait for the stop record has no test.
+**Test.** The story `parking_with_nowhere_to_go`, `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/stops/shutdown_far_apart.py` and `half_upgraded_shutdown.py`. The longer wait for the stop record has no test.

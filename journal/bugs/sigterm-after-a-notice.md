@@ -13,4 +13,4 @@
 
 **Cost.** `SIGTERM` long after a false alarm that the cloud still shows is due at once, and not in 30 s. Such a machine's shards move without pacing.
 
-**Test.** `TestANoticeThatStillStandsIsNotTakenForAFalseAlarm`, `TestTerminate`; `test/faults/sigterm_at_the_deadline.py`.
+**Test.** `TestANoticeThatStillStandsIsNotTakenForAFalseAlarm`, `TestTerminate`; `test/faults/waves/sigterm_at_the_deadline.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the gateway, which saw it once.
 
-**How it showed.** Four clients sent ordered pipelines of 1,000 `SET`s on the same 100,000 keys, and three of six nodes stalled for 2 s. After one stall in three or so, no pipeline ended for another 3 or 4 s (`test/faults/slow_after_stall.py`). It needs connections that share keys.
+**How it showed.** Four clients sent ordered pipelines of 1,000 `SET`s on the same 100,000 keys, and three of six nodes stalled for 2 s. After one stall in three or so, no pipeline ended for another 3 or 4 s (`test/faults/pipelines/slow_after_stall.py`). It needs connections that share keys.
 
 **Cause.** A convoy that waits 400 ms for a shard is dissolved, and its batches are broken up, down to one command. They stayed so for eight times as long as they had taken, which is meant to bound the work lost to conflicts. A stall counted as such work,
 and each further conflict added to it: a trace showed 15.4 s.

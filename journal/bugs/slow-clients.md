@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** Three slow readers, or ten clients that idled in a `MULTI`, had everybody's large writes refused (`test/faults/slow_clients.py`).
+**How it showed.** Three slow readers, or ten clients that idled in a `MULTI`, had everybody's large writes refused (`test/faults/memory/slow_clients.py`).
 
 **Cause.** They held memory that only they could free, and nothing dropped them.
 

@@ -18,4 +18,4 @@ So that, like undoing `6637f75`, would let a client that resends count twice aft
 
 **Cost.** A pipeline whose second stall meets a marked command can outlast a client's 3 s, as at `54dfc73`.
 
-**Test.** `TestAPipelineOfBulkCommandsIsServedWhole`; `test/faults/slow_commands_in_a_pipeline.py`. `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` shows what is left.
+**Test.** `TestAPipelineOfBulkCommandsIsServedWhole`; `test/faults/pipelines/slow_commands_in_a_pipeline.py`. `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` shows what is left.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** Standbys fell from 210 to 19, with no note in the status (`test/faults/slow_drought.py`).
+**How it showed.** Standbys fell from 210 to 19, with no note in the status (`test/faults/waves/slow_drought.py`).
 
 **Cause.** The wait for replacements was one flag for the cell, which every loss renewed.
 

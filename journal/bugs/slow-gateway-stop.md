@@ -12,4 +12,4 @@
 
 **Cost.** Clients have 13 s to be served, where they had 15. A command across tags may lose its connection without a reply.
 
-**Test.** `TestAGatewayStopsInTimeWhateverItsHold`; `test/faults/slow_gateway_stop.py`, `gateway_outlasts_sigterm.py`.
+**Test.** `TestAGatewayStopsInTimeWhateverItsHold`; `test/faults/pipelines/slow_gateway_stop.py`, `gateway_outlasts_sigterm.py`.

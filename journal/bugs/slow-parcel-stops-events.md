@@ -11,4 +11,4 @@ Below format 7 that fix had made it happen with longer patterns too, where 0.8 l
 
 **Cost.** More and shorter steps beside many patterns. Speed was not measured.
 
-**Test.** `TestAParcelIsTakenHoweverLongItsStepTakes`; `test/faults/slow_parcel_stops_events.py`.
+**Test.** `TestAParcelIsTakenHoweverLongItsStepTakes`; `test/faults/pubsub/slow_parcel_stops_events.py`.

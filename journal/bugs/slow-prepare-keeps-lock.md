@@ -12,4 +12,4 @@
 
 **Cost.** A transaction whose home and another shard both take over 400 ms may need a second attempt.
 
-**Test.** `TestALockThatIsGrantedAfterTheHomeHasStalledIsReleased`; `test/faults/slow_prepare_keeps_lock.py`.
+**Test.** `TestALockThatIsGrantedAfterTheHomeHasStalledIsReleased`; `test/faults/transactions/slow_prepare_keeps_lock.py`.

@@ -1,6 +1,6 @@
 # Cold reads or the sweep made sound machines ailing
 
-**Found by** model-made tests of storage and of stress (`test/faults/cold_reads_ailing.py`, `test/faults/sweep_blames_disk.py`).
+**Found by** model-made tests of storage and of stress (`test/faults/damage/cold_reads_ailing.py`, `test/faults/damage/sweep_blames_disk.py`).
 
 **How it showed.** On disks that need 0.5 to 1 ms for a read, `HMGET` of 3,000 cold fields, or one expired key among large hashes, made every node in turn call its disk hung.
 The planner emptied them, and the next leader did the same.

@@ -16,4 +16,4 @@ One that stalls before that look cannot be told from a new start. An import chec
 
 **Cost.** Of two runs at once, one now exits with 1, also if the other then refuses to go on. A repeated restore makes one more round of all shards. The record needs format 7, as restores do already.
 
-**Test.** `TestARunThatWasTakenOverUndoesNoWrite`, whose twelve cases failed before, and `TestARunThatStallsBeforeItsFirstWriteUndoesNothingAfterItsRerun`, whose four did, as did `TestAnOverwriteTakesOverFromAKeepThatBeganMeanwhile`. `test/faults/stalled_restore_undoes_later_writes.py` and `restore_stalls_before_it_takes_over.py`.
+**Test.** `TestARunThatWasTakenOverUndoesNoWrite`, whose twelve cases failed before, and `TestARunThatStallsBeforeItsFirstWriteUndoesNothingAfterItsRerun`, whose four did, as did `TestAnOverwriteTakesOverFromAKeepThatBeganMeanwhile`. `test/faults/backups/stalled_restore_undoes_later_writes.py` and `restore_stalls_before_it_takes_over.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** While one was built, 22 to 41% of new keys were refused (`test/faults/standby_fills_disk.py`).
+**How it showed.** While one was built, 22 to 41% of new keys were refused (`test/faults/space/standby_fills_disk.py`).
 
 **Cause.** The log that was kept for it was let go only after the machine was full. Its snapshot also held tables that a merge had replaced.
 

@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of founding, recovery and the status.
 
-**How it showed.** A machine was down during the command, and was then started a few seconds before the others. The setting went back, in both directions (test/faults/standbys_undone.py).
+**How it showed.** A machine was down during the command, and was then started a few seconds before the others. The setting went back, in both directions (test/faults/placement/standbys_undone.py).
 
 **Cause.** Alone, it was its own planner and wrote the cell's row with its old setting. All fields of a row shared one stamp, and the latest won.
 

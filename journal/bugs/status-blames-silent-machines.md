@@ -8,4 +8,4 @@
 
 **Fix.** They name silent machines only if there are any, and otherwise the later disk.
 
-**Test.** `TestTheStatusBlamesSilentMachinesOnlyIfThereAreAny` and `test/faults/voter_missing_from_an_old_disk.py`, which also runs the advised `recover`. Both failed before.
+**Test.** `TestTheStatusBlamesSilentMachinesOnlyIfThereAreAny` and `test/faults/copies/voter_missing_from_an_old_disk.py`, which also runs the advised `recover`. Both failed before.

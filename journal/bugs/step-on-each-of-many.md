@@ -1,6 +1,6 @@
 # A script across tags that took one step on each of many collections was never served
 
-**Found by** a model-made test of clients and connectors (`test/faults/step_on_each_of_many.py`).
+**Found by** a model-made test of clients and connectors (`test/faults/transactions/step_on_each_of_many.py`).
 
 **How it showed.** One `ZPOPMIN` on each of 40 sorted sets got `NOTAPPLIED`, and took 15 s with a longer hold. Before `54dfc73` it had taken 0.3 s. A push and a trim on each of 200 lists or sorted sets had never been served.
 

@@ -9,9 +9,9 @@
 **Fix.** If every machine that still answers has been told to restart too, those that announced a restart and have fallen silent since this node's signal count as witnesses (`stoppedAlongside` in `node/restart.go`).
 The last node then writes the record that it would have written with the first. Who the witnesses are bears on no promise: a claim needs the same number of their grants.
 
-**What else was tried.** Counting those machines whether or not others carry on. Two of five were then stopped just after two others, and named those as witnesses. When only they came back, the shard had no leader, in 2 of 3 runs of `test/faults/images_of_a_graceful_stop.py`.
+**What else was tried.** Counting those machines whether or not others carry on. Two of five were then stopped just after two others, and named those as witnesses. When only they came back, the shard had no leader, in 2 of 3 runs of `test/faults/copies/images_of_a_graceful_stop.py`.
 
 **Cost.** The last nodes give up their marks as the rest do. So after such a stop without a reboot, they too wait for their witnesses.
 A node whose signal comes after it has found the others silent has been [stopped in turn](clean-stop-then-loss.md).
 
-**Test.** `TestTheLastNodeToStopHasWitnesses`, and `test/faults/stop_all_at_once.py`.
+**Test.** `TestTheLastNodeToStopHasWitnesses`, and `test/faults/stops/stop_all_at_once.py`.

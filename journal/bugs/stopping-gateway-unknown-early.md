@@ -14,4 +14,4 @@ A write that starts during the stop also has a hold that ends in time, which nod
 **Cost.** Nothing at a hold of up to 12 s. With a longer one, a write that always needs over 12 s to reach its leader and be evaluated is no longer served, as one of 16 MiB at under 11 Mbit/s. Nodes of earlier releases ignore the field.
 
 **Test.** `TestNoAttemptOutlastsAStoppingRouter`, `TestAWriteOutlastsAttemptsThatLapse`, `TestAnAttemptLapsesBeforeItsWritesDeadline`, `TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed`,
-`TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt`; `test/faults/stopping_gateway_late_write.py`.
+`TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt`; `test/faults/late_writes/stopping_gateway_late_write.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** The late machine shows as silent until it is upgraded. A [long shutdown of the last old node](last-old-node-away.md) still closes the way back.
 
-**Test.** `TestOneLateMachineBelowTheFloorStopsNoUpgradedNode`, and `test/faults/straggler_stops_the_fleet.py`.
+**Test.** `TestOneLateMachineBelowTheFloorStopsNoUpgradedNode`, and `test/faults/upgrades/straggler_stops_the_fleet.py`.

@@ -10,8 +10,8 @@
 
 **The second fix.** A stopping gateway goes on reading a connection that has a `WATCH` or `MULTI` open, and closes it after the `EXEC`. One that stays open is closed after 13 s, so such a client makes the stop take that long.
 
-**What is left.** A crash, or a broken connection. A gateway cannot mend the reconnection: on the new connection, a transaction that has lost its `WATCH` is the same bytes as one that never had one. So a program that calls `watch` on a reconnecting ioredis client is still exposed, as it is with Valkey (`test/faults/libraries_as_on_valkey.py`).
+**What is left.** A crash, or a broken connection. A gateway cannot mend the reconnection: on the new connection, a transaction that has lost its `WATCH` is the same bytes as one that never had one. So a program that calls `watch` on a reconnecting ioredis client is still exposed, as it is with Valkey (`test/faults/libraries/libraries_as_on_valkey.py`).
 
 **Cost.** ioredis sees its connection close at a restart, and needs an address that outlasts the gateway. The function opens a connection for each transaction.
 
-**Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/clients/node/lost_watch.js` and `lostwatch_test.go`; `test/faults/successor_ioredis.py`, whose transactions use the manual's function. `TestAStoppingGatewayClosesOnlyBetweenTransactions` and `ioredis_loses_watch.py` are for the second fix.
+**Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/clients/node/lost_watch.js` and `lostwatch_test.go`; `test/faults/libraries/successor_ioredis.py`, whose transactions use the manual's function. `TestAStoppingGatewayClosesOnlyBetweenTransactions` and `ioredis_loses_watch.py` are for the second fix.

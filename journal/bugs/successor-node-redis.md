@@ -12,4 +12,4 @@
 
 **Cost.** node-redis, and any client without one of those names, sees its connection close and reconnects, with an error for commands under way.
 
-**Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/faults/successor_watch.py`, `successor_multi.py`, `successor_database.py`, `successor_then_restart.py` and `successor_unreachable.py`.
+**Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/faults/libraries/successor_watch.py`, `successor_multi.py`, `successor_database.py`, `successor_then_restart.py` and `successor_unreachable.py`.

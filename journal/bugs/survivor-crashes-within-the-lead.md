@@ -1,6 +1,6 @@
 # The last writes die if the only survivor crashes just behind them
 
-**Found by** `test/faults/last_voter_restarts_in_a_wave.py`, in one run of five at `79b57b94`.
+**Found by** `test/faults/waves/last_voter_restarts_in_a_wave.py`, in one run of five at `79b57b94`.
 
 **How it showed.** Four of five machines had notice, and the fifth crashed six seconds before their deadline. A transfer that was confirmed at about that moment was missing after `recover --accept-data-loss`.
 

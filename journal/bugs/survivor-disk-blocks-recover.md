@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test that followed up the leads of earlier ones.
 
-**How it showed.** A machine that held no replica was `ailing`. `recover` failed with "no answer" each time, and refused to count that machine as lost (test/faults/survivor_disk_blocks_recover.py).
+**How it showed.** A machine that held no replica was `ailing`. `recover` failed with "no answer" each time, and refused to count that machine as lost (test/faults/recover/survivor_disk_blocks_recover.py).
 
 **Cause.** Every machine that answered had to store the fence.
 

@@ -1,6 +1,6 @@
 # After a start on fast clocks, a script's `TIME` is ahead
 
-**Closed by** [running time](../running-time.md). `TIME` is the date, and a date is converted as it comes in, so both cases below are right. `test/faults/time_after_fast_start.py` passes. The rest is as it stood before.
+**Closed by** [running time](../running-time.md). `TIME` is the date, and a date is converted as it comes in, so both cases below are right. `test/faults/clocks/time_after_fast_start.py` passes. The rest is as it stood before.
 
 **Found by** a model-made attempt to break [the fix for `TIME` while clocks are back](script-time-while-clocks-back.md), which caused it.
 
@@ -16,4 +16,4 @@ and the fix was kept: a lock that lasts too long is the safe side. Relative life
 
 **Cost.** None beyond the above.
 
-**Test.** `test/faults/time_after_fast_start.py`, which is expected to fail.
+**Test.** `test/faults/clocks/time_after_fast_start.py`, which is expected to fail.

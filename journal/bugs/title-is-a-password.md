@@ -15,4 +15,4 @@ A file for each password would need a restart to begin a rotation. The users fil
 
 **Cost.** A process that is upgraded in the middle of a rotation refuses its file, and says why. The changelog has the step.
 
-**Test.** `TestATitleIsNoPassword`, `TestATitleIsNoSecret`, and `test/faults/password_lines.py`.
+**Test.** `TestATitleIsNoPassword`, `TestATitleIsNoSecret`, and `test/faults/access/password_lines.py`.

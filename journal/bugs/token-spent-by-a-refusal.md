@@ -15,4 +15,4 @@ The Go client adds its token only if some command writes. The `GET`, and the rea
 **Cost.** Such a transaction no longer applies its other commands.
 
 **Test.** `TestARefusalLeavesItsTokenUnused`, `TestATransactionWithATokenAndAnUnknownScriptDoesNotRun`, `TestAScriptThatCatchesARefusalHasRun`, `TestATransactionOfReadsCarriesNoToken`,
-`TestAGetBehindASetThatAShutShardRefusesReadsItsKey`; `test/faults/token_spent_by_limit.py`, `token_spent_while_following.py`.
+`TestAGetBehindASetThatAShutShardRefusesReadsItsKey`; `test/faults/transactions/token_spent_by_limit.py`, `token_spent_while_following.py`.

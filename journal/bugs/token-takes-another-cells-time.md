@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestATokenAcrossCellsLastsByItsOwnShardsTime` failed before. `test/faults/token_takes_another_cells_time.py`.
+**Test.** `TestATokenAcrossCellsLastsByItsOwnShardsTime` failed before. `test/faults/clocks/token_takes_another_cells_time.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** Neither could connect (`test/faults/tools_over_tls.py`).
+**How it showed.** Neither could connect (`test/faults/access/tools_over_tls.py`).
 
 **Cause.** They dialled plain TCP only.
 

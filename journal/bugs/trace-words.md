@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** The timetable lacked those losses, with no error (`test/faults/trace_words.py`).
+**How it showed.** The timetable lacked those losses, with no error (`test/faults/waves/trace_words.py`).
 
 **Cause.** Any word but `preempted` in lower case meant a voluntary stop.
 

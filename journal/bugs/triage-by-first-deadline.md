@@ -12,4 +12,4 @@
 
 **Cost.** A rescue may use an on-demand machine that a slower one would have left empty.
 
-**Test.** `TestUrgencyGoesByWhatEndsWhen`, `TestTriageGoesByTheEndOfAMajority`; `test/faults/triage_ignores_late_deadline.py`.
+**Test.** `TestUrgencyGoesByWhatEndsWhen`, `TestTriageGoesByTheEndOfAMajority`; `test/faults/waves/triage_ignores_late_deadline.py`.

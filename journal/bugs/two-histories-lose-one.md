@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of the fixes to the operator's tools.
 
-**How it showed.** `recover` had rebuilt every shard from a stale disk. When that node met the live fleet, only half of the shards were halted, and about half of the keys went back to old values for good (test/faults/two_histories_lose_one.py).
+**How it showed.** `recover` had rebuilt every shard from a stale disk. When that node met the live fleet, only half of the shards were halted, and about half of the keys went back to old values for good (test/faults/copies/two_histories_lose_one.py).
 
 **Cause.** Only the planner guarded the live history, and only while it had a report from that history's leader. One that heard the rebuilt shard first ordered copies onto the live machines, where the higher replica id replaced what was there. A handover or a restart of the leader ended the guard too. And a rebuilt replica told any live one that wrote to it that it had been removed.
 
@@ -17,5 +17,5 @@ and the status names their machines. Nodes also went on refusing a shard for up 
 
 **Test.** The story `recovery_spares_a_live_history` in `internal/core/replica`; `TestARivalOutlastsAnElection` and `TestARebuiltShardWaitsForTheReportsOfNewMachines` in `internal/core/planner`.
 For the skipped ids, the story `recovery_spares_a_history_without_a_leader`, `TestAHistoryThatARecoveryNeverSawOutlastsItsLeaderAndMajority` and `TestANewPlannerKeepsAndNamesTheCopiesThatARecoveryNeverSaw`. For the refusals, `TestAHaltEndsOnThePlannersWord` and `TestANewPlannerResumesAShardOnceAllHaveReported`.
-On real processes, `test/faults/two_histories_lose_majority.py` freezes most of the live machines, and `test/faults/two_histories_fence_two.py` has the recovery fence two of them. Before the skipped ids, they left 15 and 4 of 16 shards
+On real processes, `test/faults/copies/two_histories_lose_majority.py` freezes most of the live machines, and `test/faults/copies/two_histories_fence_two.py` has the recovery fence two of them. Before the skipped ids, they left 15 and 4 of 16 shards
 unhealthy and keys unreadable, the second in one run of two.

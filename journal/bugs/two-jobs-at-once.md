@@ -1,10 +1,10 @@
 # Two restores spliced a collection, hid a flush from each other, or shared an empty cluster
 
-**Found by** a model-made test of backups, imports and upgrades (`test/faults/two_jobs_mix_a_key.py`, `test/faults/flush_hidden_by_second_job.py`).
+**Found by** a model-made test of backups, imports and upgrades (`test/faults/backups/two_jobs_mix_a_key.py`, `test/faults/backups/flush_hidden_by_second_job.py`).
 
 **How it showed.** Two sources with a long list of one name were loaded side by side. Both exited with 0, and the list had elements of each.
 A restore during which the cluster was flushed exited with 0, a quarter of its keys missing, if a second job had started since.
-Two that started together on an empty cluster were both admitted (`test/faults/two_restores_at_once.py`).
+Two that started together on an empty cluster were both admitted (`test/faults/backups/two_restores_at_once.py`).
 
 **Cause.** A large key is built under a hidden name, which had only the database and the key. And a job looked for a flush by whether any note existed, which any job's start makes so. Nothing stood between counting the keys and writing the first.
 

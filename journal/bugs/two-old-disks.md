@@ -2,17 +2,17 @@
 
 **Found by** a model-made test of the documented limits.
 
-**How it showed.** A write was saved on three voters. All five stopped, two of the three came back on images from a second earlier, and the third stayed away for 80 s. The shard served the older value, and the write was gone with no warning (`test/faults/old_disks_long_absence.py`).
+**How it showed.** A write was saved on three voters. All five stopped, two of the three came back on images from a second earlier, and the third stayed away for 80 s. The shard served the older value, and the write was gone with no warning (`test/faults/copies/old_disks_long_absence.py`).
 
 **Cause.** Doubtful voters gave up on an absent one after 65 s, by a rule that allows for one old disk. Witnesses remember a node's progress only every few seconds, so young images went unnoticed.
 
 **Fix.** The four cannot tell this case from a plain power loss, so they wait for the fifth or for `recover`. The status names the machine and the command, and the recovery says that a write could be missing. The absent machine's data is set aside if it returns.
 
-At first time still ended the wait for a voter that was stopped gracefully, or had never held a write. But an image of such a moment looks the same, and two of them lost a write (`test/faults/images_of_a_graceful_stop.py`).
+At first time still ended the wait for a voter that was stopped gracefully, or had never held a write. But an image of such a moment looks the same, and two of them lost a write (`test/faults/copies/images_of_a_graceful_stop.py`).
 Now only a founder that has run since the founding gives up on the absent. A clean stop relies on its witnesses, who grant each stop once. When all machines have a notice, they now witness each other.
 
 **What else was tried.** The first version changed only the voters. A sweep of the simulation then left three seeds of 2,444 without a leader, since `recover` still expected the shard to return by itself.
-At first any machines with a notice could witness each other. A model-made test of that fix stopped all with `SIGTERM` and started them without one zone, and no shard returned (`test/faults/stop_all_then_zone.py`):
+At first any machines with a notice could witness each other. A model-made test of that fix stopped all with `SIGTERM` and started them without one zone, and no shard returned (`test/faults/stops/stop_all_then_zone.py`):
 a stop record costs the mark in memory, and its claim needs two thirds of the witnesses. A node cannot keep both, or an image could resume beside it. It now takes such witnesses only if they outlast a zone.
 Sparing every clean stop is not possible. In that script the four that return have the same disks, and hear the same, as if they had never been started in between.
 

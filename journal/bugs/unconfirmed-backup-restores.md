@@ -1,6 +1,6 @@
 # A restore took a failed, torn backup for whole
 
-**Found by** a model-made test of the operator's tools, before transactions across tags were released (`test/faults/unconfirmed_backup_restores.py`).
+**Found by** a model-made test of the operator's tools, before transactions across tags were released (`test/faults/backups/unconfirmed_backup_restores.py`).
 
 **How it showed.** A partial backup was resumed in a second outage, and failed. `restore` took it without `--partial`, and had 19 of an `MSET`'s 32 keys.
 

@@ -42,7 +42,7 @@ Not tried: a gateway that refuses, unsent, the calls for a node that is far behi
 `cell-storm.yaml` meets such errors too where its calm already fills the processors. At about 1,900 µs of processor time for an operation, on a machine busy with other work, six of seven runs broke that limit alone,
 with 1 to 938 errors. Two of three did at `54dfc73`. Those runs were not traced.
 
-A leader that is starved while it has one large command does the same (`test/faults/large_command_unknown.py`: 4 of 6 and 2 of 6, and no result appeared later). The gateway cannot mend that: it hears nothing, and a leader that has
+A leader that is starved while it has one large command does the same (`test/faults/transactions/large_command_unknown.py`: 4 of 6 and 2 of 6, and no result appeared later). The gateway cannot mend that: it hears nothing, and a leader that has
 logged the write looks the same as one that has not. Only a longer hold would learn which, and libraries send the write again after 3 s.
 
 **Cost.** A saturated cell gives errors that are not safe to retry.

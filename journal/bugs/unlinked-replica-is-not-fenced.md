@@ -10,4 +10,4 @@
 
 **Cost.** That refusal.
 
-**Test.** `TestAReplicaThatHasLostItsLinkIsFencedOrStopsACutOver`, which failed before, and `test/faults/cut_over_skips_an_unlinked_replica.py`.
+**Test.** `TestAReplicaThatHasLostItsLinkIsFencedOrStopsACutOver`, which failed before, and `test/faults/imports/cut_over_skips_an_unlinked_replica.py`.

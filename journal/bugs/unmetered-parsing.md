@@ -1,6 +1,6 @@
 # A malformed RESTORE, or tiny scores, froze nodes
 
-**Found by** a model-made test of crashes, hangs and guards (`test/faults/restore_unmetered.py`, `test/faults/tiny_scores.py`).
+**Found by** a model-made test of crashes, hangs and guards (`test/faults/memory/restore_unmetered.py`, `test/faults/commands/tiny_scores.py`).
 
 **How it showed.** A transaction of 62 malformed payloads of 8 kB held up two nodes for seconds, and a script that looped over one would have held the long worker for 40 minutes.
 A `ZADD` of 32,000 scores of `1e-320` froze one leader after another.

@@ -14,4 +14,4 @@ That showed a second bug at once: the mark was counted as 8 bytes when a command
 
 **Cost.** Such a script now gets `UNKNOWN` or `NOTAPPLIED` at the end of its hold, as on an ordered connection.
 
-**Test.** `TestAStrayedScriptWhoseOutcomeIsUnknownDoesNotRunAgain`, and `TestSimulation` with the plants of `TestStrayedScriptMutants`; `test/faults/unordered_script_runs_twice.py`.
+**Test.** `TestAStrayedScriptWhoseOutcomeIsUnknownDoesNotRunAgain`, and `TestSimulation` with the plants of `TestStrayedScriptMutants`; `test/faults/pipelines/unordered_script_runs_twice.py`.

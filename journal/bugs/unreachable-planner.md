@@ -2,7 +2,7 @@
 
 **Found by.** A model-made test of founding, recovery and the status.
 
-**How it showed.** An on-demand machine joined with an address that nobody could dial, and became the planner. The status had 32 of 32 shards unavailable and advised `recover`, while no write failed (test/faults/unreachable_planner.py).
+**How it showed.** An on-demand machine joined with an address that nobody could dial, and became the planner. The status had 32 of 32 shards unavailable and advised `recover`, while no write failed (test/faults/network/unreachable_planner.py).
 
 **Cause.** Nodes answer it on the connections that it opened, but commands had to dial it.
 
@@ -17,4 +17,4 @@ A later fix does the same for `locate`, `standbys` and backups, which failed: af
 Such a drain begins 3 s later, and to pass it on takes nodes of this release.
 
 **Test.** `TestTheStatusComesByAnotherMachineIfThePlannerCannotBeReached` and `TestNoRecoveryIsAdvisedForACellThatOnlyLacksItsPlanner` in `internal/ops/admin`; `TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner` in `internal/core/node`; `TestNoRecoveryIsAdvisedForDisksThatAreFullOrHung` in `internal/core/planner`.
-`TestAMachineThatDoesNotAnswerIsDrainedThroughOthers` and `TestAnyMachinePassesOnADrain` are of the drain. The other questions have `TestAPlannerThatCannotBeReachedIsAskedThroughAnotherMachine`, `TestAnOperatorsQuestionsToThePlannerGoThroughAnotherMachineAndBack` and `test/faults/locate_wrong_advertise.py`.
+`TestAMachineThatDoesNotAnswerIsDrainedThroughOthers` and `TestAnyMachinePassesOnADrain` are of the drain. The other questions have `TestAPlannerThatCannotBeReachedIsAskedThroughAnotherMachine`, `TestAnOperatorsQuestionsToThePlannerGoThroughAnotherMachineAndBack` and `test/faults/operating/locate_wrong_advertise.py`.

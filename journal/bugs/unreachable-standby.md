@@ -2,7 +2,7 @@
 
 **Found by** a model-made test that followed earlier testers' leads.
 
-**How it showed.** The one link between an idle leader and its standby was cut, and a follower got a notice. The shard had four working voters for over two minutes (`test/faults/unreachable_standby.py`).
+**How it showed.** The one link between an idle leader and its standby was cut, and a follower got a notice. The shard had four working voters for over two minutes (`test/faults/network/unreachable_standby.py`).
 
 **Cause.** An idle follower owes no answer, so it counted as caught up. One that was known to be silent became a learner all the same, and an order to add a silent machine was dropped. The planner, which heard that machine, waited.
 

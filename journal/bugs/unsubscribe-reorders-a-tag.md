@@ -12,4 +12,4 @@
 
 **Cost.** `PUBLISH` may count a subscriber that has sent its `UNSUBSCRIBE`, and does not get the message.
 
-**Test.** `TestAnUnsubscribeBesideASubscribeKeepsTheOrderOfMessages`, `test/faults/unsubscribe_reorders_a_tag.py`.
+**Test.** `TestAnUnsubscribeBesideASubscribeKeepsTheOrderOfMessages`, `test/faults/pubsub/unsubscribe_reorders_a_tag.py`.

@@ -17,5 +17,5 @@ Every leader that an upgrade has restarted now lists a revival when the format r
 
 **Cost.** Such snapshots, once they have elected, stop sound shards until an operator switches them off. In an upgraded cluster that holds for any snapshot from before a shard's first revival.
 
-**Test.** `TestHistoriesThatPartedUnlistedAreOnlyDisputed`, `TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped`, `test/faults/images_from_before_an_upgrade_win.py` and `former_self_outlasts_four_revivals.py`.
+**Test.** `TestHistoriesThatPartedUnlistedAreOnlyDisputed`, `TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped`, `test/faults/copies/images_from_before_an_upgrade_win.py` and `former_self_outlasts_four_revivals.py`.
 `images_halt_sound_shards.py` shows what is left.

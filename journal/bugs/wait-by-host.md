@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** `wait --machine` did not find the node (`test/faults/wait_by_host.py`).
+**How it showed.** `wait --machine` did not find the node (`test/faults/operating/wait_by_host.py`).
 
 **Cause.** The loop gives a host, and only a name, an id or a whole address matched.
 

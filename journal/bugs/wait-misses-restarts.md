@@ -12,4 +12,4 @@
 
 **Cost.** None. A node that lives longer than `--steady` between crashes still passes.
 
-**Test.** `TestAMachineThatKeepsRestartingIsNotSteady` in `internal/ops/admin`, and `test/faults/wait_passes_crash_loop.py`.
+**Test.** `TestAMachineThatKeepsRestartingIsNotSteady` in `internal/ops/admin`, and `test/faults/operating/wait_passes_crash_loop.py`.

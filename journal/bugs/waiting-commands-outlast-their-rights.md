@@ -10,4 +10,4 @@
 
 **Cost.** A script, a `ONCE` or a command such as `SCAN` counts as forbidden after any change of its user's rights.
 
-**Test.** `TestCommandsThatWaitEndWithTheirRights`; `test/faults/waiting_commands_outlast_their_rights.py`.
+**Test.** `TestCommandsThatWaitEndWithTheirRights`; `test/faults/access/waiting_commands_outlast_their_rights.py`.

@@ -15,4 +15,4 @@ Afterwards a client that waits looks the same as one whose close was lost. So su
 
 **Cost.** A pause of the gateway itself, of about 3 s, ended Celery's and RQ's workers, as in 0.8, until [such writes waited for the close](workers-quit-at-a-paused-gateway.md). A worker that is cut off from its gateway for 3 s during an outage loses its connection. A proxy in between answers for its clients.
 
-**Test.** `TestASoundedClientIsHeardOrLost`, `TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff`, `TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway`; `test/faults/waiting_write_lands_long_after.py`, `paused_gateway_lands_old_writes.py`.
+**Test.** `TestASoundedClientIsHeardOrLost`, `TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff`, `TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway`; `test/faults/late_writes/waiting_write_lands_long_after.py`, `paused_gateway_lands_old_writes.py`.

@@ -14,4 +14,4 @@ A disk that is mostly filled still counts as the little that it can hold. So a p
 
 **Cost.** A pool of machines that are much smaller than the others grows in steps.
 
-**Test.** Three cases of `TestMachinesWanted`; `test/faults/wanted_explodes.py`, `wanted_explodes_when_full.py`. `TestAMostlyFilledDiskDoesNotMakeItsPoolWantManyMachines`.
+**Test.** Three cases of `TestMachinesWanted`; `test/faults/space/wanted_explodes.py`, `wanted_explodes_when_full.py`. `TestAMostlyFilledDiskDoesNotMakeItsPoolWantManyMachines`.

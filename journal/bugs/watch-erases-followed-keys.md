@@ -1,6 +1,6 @@
 # `WATCH` erased keys of a cluster that follows a Redis
 
-**Found by** a model tester, on real processes (`test/faults/watch_erases_followed_keys.py`).
+**Found by** a model tester, on real processes (`test/faults/imports/watch_erases_followed_keys.py`).
 
 **How it showed.** A key's lifetime was renewed at the source, and its old one ended in the cluster before the renewal arrived. A client sent `WATCH` for it in that moment. The key was gone for good, and the cut-over exited 0.
 

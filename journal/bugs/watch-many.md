@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the third release on real processes.
 
-**How it showed.** 3,000 keys took 12 s (`test/faults/watch_many.py`).
+**How it showed.** 3,000 keys took 12 s (`test/faults/transactions/watch_many.py`).
 
 **Cause.** Each key had its own round trips, one after another.
 

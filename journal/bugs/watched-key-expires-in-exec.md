@@ -13,4 +13,4 @@ That missed a shard which was asked again for an undeclared key, since it then c
 
 **Cost.** One more attempt if another key of a watched key's shard expires in the same moment.
 
-**Test.** `TestNoCommandFindsAWatchedKeyExpired`, and `test/faults/watched_key_expires_in_exec.py`.
+**Test.** `TestNoCommandFindsAWatchedKeyExpired`, and `test/faults/transactions/watched_key_expires_in_exec.py`.

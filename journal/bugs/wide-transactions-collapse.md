@@ -2,7 +2,7 @@
 
 **Found by** a model-made test of the core.
 
-**How it showed.** `MSET` of 100 fresh keys on 256 shards, offered at about twice what the cell could do, was served at 0 a second after five seconds (`test/faults/wide_transactions_collapse.py`).
+**How it showed.** `MSET` of 100 fresh keys on 256 shards, offered at about twice what the cell could do, was served at 0 a second after five seconds (`test/faults/transactions/wide_transactions_collapse.py`).
 No answer was wrong. It was never released.
 
 **Cause.** The router admits calls, and a transaction is some 80 of them. Its prepares queued for the window while the home's patience of 400 ms ran, and one that was refused wasted all the others.

@@ -3,7 +3,7 @@
 **Found by** two model-made tests, one of recorded histories and one of what a Redis client sees.
 
 **How it showed.** With 1,500 small writes a second on 15,000 counters of one tag, an `MSET` or `MULTI` over all of them, or a script of 50 ms over 300,
-got `UNKNOWN` after 2.5 s, try after try. Unopposed they take 0.04 to 0.2 s (`test/faults/wide_write_starves.py`).
+got `UNKNOWN` after 2.5 s, try after try. Unopposed they take 0.04 to 0.2 s (`test/faults/transactions/wide_write_starves.py`).
 
 **Cause.** A worker's write is thrown away if a row that it touched has changed meanwhile. It then latched only the first such row, so it could need as many runs as it has rows.
 A second after its arrival it was refused as busy, and the gateway's next attempt began with no latches.

@@ -12,4 +12,4 @@
 
 **Cost.** A longer line before `AUTH` closes the connection. A flood of new connections can still displace one that has yet to send its password.
 
-**Test.** `TestAnUnfinishedLineIsRefusedBeforeThePassword`, `TestStrangersGiveWayToNewConnections`, `TestResetGivesAStrangerNoMoreTime`, `TestIdleConnectionsKeepNoProbeOut`; `test/faults/without_password.py`.
+**Test.** `TestAnUnfinishedLineIsRefusedBeforeThePassword`, `TestStrangersGiveWayToNewConnections`, `TestResetGivesAStrangerNoMoreTime`, `TestIdleConnectionsKeepNoProbeOut`; `test/faults/access/without_password.py`.

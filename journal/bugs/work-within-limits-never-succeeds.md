@@ -12,7 +12,7 @@
 
 **Cost.** From its second round of keys on, a script's shards may hand out more rows. Speed was not measured.
 
-**Test.** `TestALoopOverManyUndeclaredKeysTakesFewRounds`; `test/faults/sweep_of_jobs_never_ends.py`.
+**Test.** `TestALoopOverManyUndeclaredKeysTakesFewRounds`; `test/faults/workers/sweep_of_jobs_never_ends.py`.
 
 ## A MULTI of EVALSHAs
 
@@ -22,7 +22,7 @@
 
 **Fix.** From format 7 a transaction carries each source once (`command.Sources`). If it spans shards, and would be too large with its sources written out, it is computed as one command.
 
-**Test.** `TestATransactionIsChargedOnceForAScriptsSource`; `test/faults/evalsha_counts_its_source.py`.
+**Test.** `TestATransactionIsChargedOnceForAScriptsSource`; `test/faults/transactions/evalsha_counts_its_source.py`.
 
 ## A field of each of 1,000 large jobs
 
@@ -37,4 +37,4 @@ Each lap then served one shard of 64, while the rows that came on a guess filled
 
 **Cost.** One more read for each such shard, in the same round.
 
-**Test.** `TestALoopReadsAFieldOfManyLargeHashes`; `test/faults/bullmq_queue_stops_for_good.py` and `bullmq_reruns_finished_jobs.py`.
+**Test.** `TestALoopReadsAFieldOfManyLargeHashes`; `test/faults/workers/bullmq_queue_stops_for_good.py` and `bullmq_reruns_finished_jobs.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestABacklogBehindAWorkersWaitingWriteWedgesNothing`, which failed before; `test/faults/socket_io_wedges_after_parking.py` and `workers_pipeline_wedges_its_tag.py`.
+**Test.** `TestABacklogBehindAWorkersWaitingWriteWedgesNothing`, which failed before; `test/faults/libraries/socket_io_wedges_after_parking.py` and `workers_pipeline_wedges_its_tag.py`.

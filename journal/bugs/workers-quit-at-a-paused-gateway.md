@@ -17,4 +17,4 @@ New input shortens the wait to 3 s, since a close would be right behind it. Read
 **Cost.** A worker that is caught with a write stands for four times the pause and 3 s. Sidekiq gives a command up after 5 s and sends it again, so it can repeat or lose a job whose write had applied, after a pause that it would sit out on Valkey.
 An old write can land if both resends of its close are lost, while no two keep-alives in a row are. A write in doubt [has only a minute](write-in-doubt-ends-a-worker.md).
 
-**Test.** `TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed`, which failed before, with two plants; `TestAWorkersWriteThatIsSentAfterAPauseDoesNotWait`; `test/faults/workers_quit_at_a_paused_gateway.py`, and `paused_gateway_lands_old_writes.py` with `AFTER=80`.
+**Test.** `TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed`, which failed before, with two plants; `TestAWorkersWriteThatIsSentAfterAPauseDoesNotWait`; `test/faults/workers/workers_quit_at_a_paused_gateway.py`, and `paused_gateway_lands_old_writes.py` with `AFTER=80`.

@@ -42,4 +42,4 @@ A worker's pipeline takes a round trip wherever a write follows a read. Programs
 **What is as on Valkey.** Sidekiq gives a command up after 5 s, or a pop after 7 s, and sends it again. In a longer stall it can so lose or repeat a job that was under way.
 
 **Test.** `TestAWorkersWritesOutlastAStallAndApplyOnce`, `TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder` and the others of `conn/workers_test.go`, the workers of `TestSimulation`, and `TestWorkersOutlastAStallAndTheirGateway` in `test/clients`.
-`test/faults/workers_go_on.py`, also with parked shards, `celery_loses_jobs_in_a_stall.py`, `bullmq_cluster_worker_hangs.py`, `workers_quit_at_a_refusal.py`, `sidekiq_drops_scheduled_jobs.py` and `socket_io_exits_at_a_refusal.py`.
+`test/faults/workers/workers_go_on.py`, also with parked shards, `celery_loses_jobs_in_a_stall.py`, `bullmq_cluster_worker_hangs.py`, `workers_quit_at_a_refusal.py`, `sidekiq_drops_scheduled_jobs.py` and `socket_io_exits_at_a_refusal.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a write gets `NOTAPPLIED` after an outage, where it was served. A connection with commands behind a blocked pop does not outlast a cut of 3 s.
 
-**Test.** `TestAWriteBehindAChangeOfSubscriptionsHasOneHold`, `TestAWriteBehindABlockedPopEndsWithItsClient`; `test/faults/write_behind_unsubscribe_lands_late.py`.
+**Test.** `TestAWriteBehindAChangeOfSubscriptionsHasOneHold`, `TestAWriteBehindABlockedPopEndsWithItsClient`; `test/faults/late_writes/write_behind_unsubscribe_lands_late.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAnIncrementIsReadAsCReadsIt`, and `test/faults/zero_with_a_tail.py`.
+**Test.** `TestAnIncrementIsReadAsCReadsIt`, and `test/faults/commands/zero_with_a_tail.py`.

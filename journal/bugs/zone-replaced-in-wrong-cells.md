@@ -10,4 +10,4 @@
 
 **Cost.** In a cluster of several cells, one of which has six or seven pools and one machine in the newcomer's, a machine that replaces none joins 12 s later.
 
-**Test.** `TestANewcomerWaitsIfAZonesLossCouldLeaveACellShort`, `TestAMachineIsWantedForACellThatIsShortOfPools`, and `test/faults/zone_replaced_in_wrong_cells.py`.
+**Test.** `TestANewcomerWaitsIfAZonesLossCouldLeaveACellShort`, `TestAMachineIsWantedForACellThatIsShortOfPools`, and `test/faults/placement/zone_replaced_in_wrong_cells.py`.

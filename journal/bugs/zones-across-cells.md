@@ -1,6 +1,6 @@
 # One notice put three voters in a zone, and the shard was called healthy
 
-**Found by** a model tester, with `test/faults/three_in_a_zone_is_healthy.py`.
+**Found by** a model tester, with `test/faults/placement/three_in_a_zone_is_healthy.py`.
 
 **How it showed.** An added cell had two zones, so its shards kept a voter in the old cell's third. That machine got notice, and its replacement was the third in a zone. When that zone went, 2 or 3 of 12 healthy shards lost their majority.
 

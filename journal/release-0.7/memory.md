@@ -54,7 +54,7 @@ Each load ran for 10 s on loopback, on a 32-core virtual machine that other work
 | Writes of 4 MiB with a frozen node | 274 | 260 |
 | Large and small writes while two nodes are evacuated | 303 | 258 |
 | Writes of 4 MiB beside scripts that take 64 MiB | 285 | 252 |
-| A command and a script at their limits, in one shard on 4 cores (`test/faults/large_beside_script.py`) | 267 | |
+| A command and a script at their limits, in one shard on 4 cores (`test/faults/memory/large_beside_script.py`) | 267 | |
 | 200 readers of 4 MiB | 273 | 286 |
 | 600 clients that ask for large values and never read | 271 | 264 |
 | 24 pipelines of `HSET` with 2,000 fields | 251 | 209 |

@@ -10,7 +10,7 @@ import (
 )
 
 // Only the machine that stays has been upgraded. The others stand for release 0.8 by their formats alone, so
-// this shows only that they are told in time. test/faults/old_leader_loses_writes.py shows what that release does then.
+// this shows only that they are told in time. test/faults/upgrades/old_leader_loses_writes.py shows what that release does then.
 func TestALateCopyStopsTheWritesOfAnOldLeader(t *testing.T) {
 	for name, delay := range map[string]func(*stage, *machine){
 		"its snapshot is late": func(s *stage, _ *machine) { s.setup.copyTime = time.Hour },

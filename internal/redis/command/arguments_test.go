@@ -25,7 +25,7 @@ func TestTinyNumeralsAreReadAsStrconvReadsThem(t *testing.T) {
 	}
 }
 
-// The quick way is told from strconv's by the fractions that it allocates. test/faults/tiny_scores.py measures the time.
+// The quick way is told from strconv's by the fractions that it allocates. test/faults/commands/tiny_scores.py measures the time.
 func TestATinyScoreIsNotLeftToStrconv(t *testing.T) {
 	tiny, plain := []byte("1e-320"), []byte("1e-20")
 	allocations := func(text []byte) float64 { return testing.AllocsPerRun(100, func() { _, _ = parseDouble(text) }) }

@@ -17,7 +17,7 @@ from lib import *
 def story():
     need(source := os.environ.get("SPOTKV_SOURCE"), "SPOTKV_SOURCE must name a checkout")
     fleet, client = small_cluster(32, nodes=9)
-    helper, own = fleet.path("helper"), os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata", "go_client_hold.go")
+    helper, own = fleet.path("helper"), os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "testdata", "go_client_hold.go")
     with open(fleet.path("overlay.json"), "w") as overlay:
         json.dump({"Replace": {os.path.join(os.path.realpath(source), "holdcheck", "main.go"): own}}, overlay)
     system("go", "build", "-C", os.path.realpath(source), "-overlay", overlay.name, "-o", helper, "./holdcheck")

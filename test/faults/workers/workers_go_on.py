@@ -51,7 +51,7 @@ app.task(name="cook")(cook)
 def story(fault=os.environ.get("FAULT")):
     import lib, redis, rq, signal, subprocess, sys
     here = os.path.dirname(os.path.abspath(__file__))
-    ruby = [f"{here}/../clients/ruby/ruby", "-r", f"{lib._root}/cook.rb"]
+    ruby = [f"{here}/../../clients/ruby/ruby", "-r", f"{lib._root}/cook.rb"]
     lib._environment["GOMAXPROCS"] = "2"
     os.chdir(lib._root)
     with open("cook.rb", "w") as source:
@@ -76,7 +76,7 @@ def story(fault=os.environ.get("FAULT")):
         fleet, client = lib.small_cluster(16, nodes=5)
         server = fleet.processes["gateway"]
     os.environ["REDIS_URL"] = url = f"redis://127.0.0.1:{client.port}/0"
-    os.environ.update(PYTHONPATH=here, NODE_PATH=f"{here}/../clients/node/node_modules")
+    os.environ.update(PYTHONPATH=os.pathsep.join([here, os.path.dirname(here)]), NODE_PATH=f"{here}/../../clients/node/node_modules")
 
     def enqueue(numbers):
         with Celery(broker=url) as sender, redis.from_url(url) as kv:

@@ -24,7 +24,7 @@ def story(parked=os.environ.get("FAULT") == "parked"):
     lib._environment["GOMAXPROCS"] = "2"
     os.chdir(lib._root)
     fleet, client = lib.small_cluster(4, nodes=5)
-    os.environ.update(PYTHONPATH=here, REDIS_URL=f"redis://127.0.0.1:{client.port}/0")
+    os.environ.update(PYTHONPATH=os.pathsep.join([here, os.path.dirname(here)]), REDIS_URL=f"redis://127.0.0.1:{client.port}/0")
     with Celery(broker=os.environ["REDIS_URL"]) as sender:
         for n in range(BACKLOG):
             sender.send_task("cook", [n])

@@ -5,7 +5,7 @@ for 1.2 s, and the leader and two more voters are then paused until 0.5 s after 
 Right (docs/gateway.md, "Through another gateway"): no leader takes a write after its hold.
 Control: the clocks are mended only afterwards.
 """
-from given_up_other_gateway import nft, ports_of
+from late_writes.given_up_other_gateway import nft, ports_of
 from lib import *
 from skew import Clocks
 

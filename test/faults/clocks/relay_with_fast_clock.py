@@ -5,7 +5,7 @@ The gateway can reach only that follower. Needs nft.
 Right (docs/guarantees.md): a shard serves while the gateway can reach a voter that can reach a majority.
 Control: the follower's clock is right.
 """
-from given_up_other_gateway import nft, ports_of
+from late_writes.given_up_other_gateway import nft, ports_of
 from lib import *
 from skew import Clocks
 

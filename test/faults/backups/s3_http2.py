@@ -17,7 +17,7 @@ from lib import *
 def story():
     fleet, client = small_cluster(4)
     save(client, {f"order:{i}": b"placed" for i in range(100)})
-    system("go", "build", "-o", fleet.path("server"), os.path.join(os.path.dirname(os.path.abspath(__file__)), "testdata", "s3_https_server.go"))
+    system("go", "build", "-o", fleet.path("server"), os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "testdata", "s3_https_server.go"))
     address, certificate = free_address(), fleet.path("server.pem")
     server = subprocess.Popen([fleet.path("server"), address, certificate, "http1" if CONTROL else "both"],
                               stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)

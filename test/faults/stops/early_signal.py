@@ -13,7 +13,7 @@ import sys
 sys.dont_write_bytecode = True
 from lib import *
 
-UNITS = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../deploy/debian")
+UNITS = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../../deploy/debian")
 
 
 def story():

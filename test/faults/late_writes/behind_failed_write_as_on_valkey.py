@@ -2,7 +2,7 @@
 """A client sends a SET that is refused, reads nothing, and later sends a DEL on the same tag. The gateway's shard is away for the SET, and Valkey is out of memory.
 
 Right: the DEL does the same on both. Control: nothing is refused."""
-from channels_loses_messages import start_valkey
+from pubsub.channels_loses_messages import start_valkey
 from lib import *
 
 

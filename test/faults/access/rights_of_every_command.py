@@ -29,7 +29,7 @@ LEFT_OUT = re.compile(r"HELLO|AUTH|RESET|QUIT|SELECT|MULTI|EXEC|DISCARD|[PS]?(UN
 def grammars():
     """Each command's words, with the kind of key that it is for."""
     sections = {"Strings": "string", "Hashes": "hash", "Sets": "set", "Sorted sets": "zset", "Places": "geo", "Lists": "list", "Streams": "stream"}
-    with open(os.path.join(os.path.dirname(__file__), "../../docs/commands.md")) as page:
+    with open(os.path.join(os.path.dirname(__file__), "../../../docs/commands.md")) as page:
         for line in page:
             if line.startswith("## "):
                 kind = sections.get(line[3:].strip())

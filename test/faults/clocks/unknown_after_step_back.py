@@ -6,7 +6,7 @@ get UNKNOWN for SET k old, and then confirm SET k new through a second gateway. 
 Right (docs/gateway.md, "Through another gateway"): a write that got UNKNOWN overwrites none that another gateway confirms.
 Control: the clocks stay as they are.
 """
-from given_up_other_gateway import nft, ports_of
+from late_writes.given_up_other_gateway import nft, ports_of
 from lib import *
 from skew import Clocks
 

@@ -17,7 +17,7 @@ import sys
 sys.dont_write_bytecode = True
 from lib import *
 
-MANUAL = (pathlib.Path(__file__).resolve().parents[2] / "docs/clients.md").read_text()
+MANUAL = (pathlib.Path(__file__).resolve().parents[3] / "docs/clients.md").read_text()
 SAFE = re.search(r"```js\n(async function transaction.*?)```", MANUAL, re.S)[1]
 PLAIN = "async function transaction(kv, body, key) { await kv.watch(key); if (!await body(kv)) throw new Error('conflict') }"
 PROGRAM = (PLAIN if os.environ.get("PLAIN") else SAFE) + """

@@ -6,7 +6,7 @@ Right: every confirmed write is read, if need be after `recover --accept-data-lo
 Control: all notices come with the first.
 """
 import lib
-from notices_seconds_apart_lose_writes import *
+from waves.notices_seconds_apart_lose_writes import *
 
 
 def five_old_pools():
