@@ -216,7 +216,8 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell, inTouch int, founder boo
 	for i := range answers {
 		a := &answers[i]
 		age, width := a.bounds(now)
-		if blur = max(blur, min(width, clockSlack)); a.Sure {
+		blur = max(blur, width)
+		if a.Sure {
 			sure.add(a.Time+age, width)
 			if a.Wall != 0 {
 				leads = append(leads, a.Lead)
@@ -236,8 +237,11 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell, inTouch int, founder boo
 	if slices.Sort(leads); !c.dated && len(leads) > 0 {
 		c.lead = leads[(len(leads)-1)/2]
 	}
-	// A time that comes from peers is blurred by the round trip. A right wall clock says where in that it lies.
-	// Otherwise a lifetime that this node began would end that much early on another.
+	// A time that comes from peers is blurred by the whole round trip. A right wall clock says where in that it lies.
+	// Otherwise a lifetime that this node began would end that much early on another, and the error would pass for a lead.
+	if c.time == was.time+was.gap { // the machine's own count was borne out, and no round trip blurs that
+		blur = min(blur, clockSlack)
+	}
 	if (!was.sure || c.time != was.time) && within(c.wall-c.lead, c.time, blur) {
 		c.time = c.wall - c.lead
 	}
