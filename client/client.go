@@ -69,7 +69,6 @@ type Options struct {
 
 type backend interface {
 	txn.Backend
-	Format() cluster.Format
 	Close() error
 }
 
@@ -141,9 +140,6 @@ type batch struct {
 func (c *Client) admit(b *batch, words []string) (command.Args, error) {
 	args := command.Words(words...)
 	spec, err := command.Find(args)
-	if err == nil {
-		err = spec.CheckFormat(c.backend.Format())
-	}
 	if err == nil && spec.Has(command.Wraps) {
 		err = admitOnce(args)
 	}

@@ -11,7 +11,7 @@ func TestAccessMutants(t *testing.T) {
 		edit     edit
 	}{
 		"a script goes without its rights": {catcher{gateway, "^TestRightsHoldInScripts$", "secret"},
-			edit{"redis/conn/scripts.go", "s.confine(user.Rights, sha, eval[1])", "eval[1][:]"}},
+			edit{"redis/conn/scripts.go", "s.confine(c.login.user.Rights, sha, eval[1])", "eval[1][:]"}},
 		"a queued script keeps rights that were taken away": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},
 			edit{"redis/command/confine.go", "r.Confine(sent[at]", "earlier.Confine(sent[at]"}},
 		"nothing tells a subscriber of new rights": {catcher{gateway, "^TestAChangeOfRightsReachesOpenConnections$", "want"},

@@ -39,7 +39,7 @@ func TestGrowthMutants(t *testing.T) {
 		"a doomed learner bars its pool": {simulated("TestADoomedLearnerGivesUpItsPool", "was lost"),
 			edit{"core/planner/lending.go", "s.safe < cluster.SavePools && m.Departing()", "s.safe < cluster.SavePools && m.Departing() && false"}},
 		"old disks of a founded cell do not wait for the others": {simulated("TestOldDisksOfAFoundedCellReviveNoShard", "two leaders in one term"),
-			edit{"core/node/hearing.go", "(!s.cells.heardOther &&", "(false &&"}},
+			edit{"core/node/hearing.go", "|| !s.cells.heardOther", ""}},
 		"a standby makes way for a move that never comes": {simulated("TestAShardWithAGuestForItsZonesComesToRest", "never end"),
 			edit{"core/planner/handover.go", "o.keepsZones(from, s.nodes[first(s.standby)])", "true"}},
 		"salvaged copies stay in their cell": {simulated("TestCopiesAreSalvagedToAnotherCell", "was lost"),

@@ -27,7 +27,7 @@ func TestFollowingMutants(t *testing.T) {
 		"an earlier run goes on writing": {catcher{follow, "^TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd$", "want"},
 			edit{shard, "case p.Runner != a.Runner:", "case false:"}},
 		"a gateway may end a follow": {catcher{follow, "^TestOnlyAnOperatorShutsOrOpens$", "want"},
-			edit{shard, "ErrOldNodes\n\tcase !x.Operator:", "ErrOldNodes\n\tcase false:"}},
+			edit{shard, "case !x.Operator:\n\t\treturn errNoOperator\n\tcase asked", "case false:\n\t\treturn errNoOperator\n\tcase asked"}},
 		"any server passes for the plan's": {catcher{follow, "^TestAnotherSourceThanThePlansIsRefused$", "want"},
 			edit{"ops/follow/succession.go", "case master.process != s.process:", "case false:"}},
 		"a replica that has left may succeed": {catcher{follow, "^TestAReplicaThatWasPutToAnotherUseIsNotFollowed$", "want"},

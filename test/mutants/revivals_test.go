@@ -33,7 +33,7 @@ func TestRevivalMutants(t *testing.T) {
 		"a gateway takes an older configuration's attestations": {catcher{"core/router", "TestNoPollIsSettledByAnEarlier", "did not go on"},
 			edit{"core/router/poll.go", "Epoch.Version < s.epoch", "Epoch.Version < s.epoch && false"}},
 		"no revival is listed": {simulated("TestAFormerSelfThatOutgrowsItsShardIsDeleted", "a former self lives on"),
-			edit{"core/replica/former.go", "return r.outset.unlisted && ", "return false && "}},
+			edit{"core/replica/former.go", "return r.outset.unlisted }", "return false }"}},
 		"a gateway keeps a former self's routes": {simulated("TestAFormerSelfThatOutgrowsItsShardIsDeleted", "still goes by a former self"),
 			edit{"core/router/former.go", "; !d.anyRevival ||", "; true ||"}},
 		"a revival waits for the next change": {simulated("TestAVoterThatHasServedAFormerSelfIsReplaced", "nothing marks a former self"),

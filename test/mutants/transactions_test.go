@@ -10,11 +10,10 @@ const (
 	upset           = "TestUpsetTransactionsStayWhole"
 	miscounted      = "no order explains what connections have counted"
 	refusals        = "trains do not take turns"
-	twoPhase        = "TestTwoPhaseCommitsMeetTrains"
 
 	counts, settled, tickets = "TestOneOrderExplainsAllCounts", "TestATrainThatItsShardsSettleKeepsItsOrder", "TestTicketsEndRefusals"
 
-	recallFile, twoPhaseFile          = "redis/txn/recall.go", "redis/txn/twophase.go"
+	recallFile                        = "redis/txn/recall.go"
 	rulesFile, attemptFile, shareFile = "core/replica/txns/rules.go", "redis/txn/attempt.go", "redis/command/share.go"
 )
 
@@ -47,7 +46,7 @@ var transactionMutants = []struct {
 	}},
 	{"transactions that wait for each other's locks, with no tickets", "TestTicketsEndRefusals", "trains do not take turns", []edit{
 		{rulesFile, "return s.Ticket != 0 && turnOf(&holder.Step).compare(turnOf(s)) < 0", "return true"},
-		{attemptFile, "a.locking && !a.twoPhase && j.queued;", "false;"},
+		{attemptFile, "j.queued = a.locking && j.queued", "j.queued = false"},
 	}},
 	{"a try with a ticket that passes the locks on its keys", counts, miscounted, []edit{
 		{"core/replica/serve/writes.go", "call.Owner = txns.Owner(q.step.ID)\n", "if call.Owner = txns.Owner(q.step.ID); q.step.Ticket != 0 {\ncall.Locks = nil\n}\n"},
@@ -70,7 +69,7 @@ var transactionMutants = []struct {
 	// Trains.
 	{"unlogged reads that go out with the tries", settled, miscounted, []edit{
 		{attemptFile, "a.round(reads, func", "a.round(reads[:0], func"},
-		{attemptFile, "if p != first && !a.visits[i].unlogged {", "if p != first && i >= 0 {"},
+		{attemptFile, "if !a.visits[i].unlogged {", "if i >= 0 {"},
 	}},
 	{"unlogged reads that are not checked", counts, miscounted, []edit{
 		{attemptFile, "v.unlogged || !a.locking {", "!a.locking {"},
@@ -98,15 +97,6 @@ var transactionMutants = []struct {
 	}},
 
 	// Deciding.
-	{"a decision for a transaction that was aborted", twoPhase, notSerializable, []edit{
-		{rulesFile, "if !txn.Prepared() {\n\t\t\treturn Ruling{Outcome: wire.StepAborted}", "if !txn.Prepared() {\n\t\t\treturn Ruling{Outcome: wire.StepDone}"},
-	}},
-	{"releasing after a decision that got no answer", twoPhase, notSerializable, []edit{
-		{twoPhaseFile, "a.refused(home.shard, r.Err) // and", "a.end()\na.refused(home.shard, r.Err) // and"},
-	}},
-	{"NOTAPPLIED for a decision that got no answer", twoPhase, notSerializable, []edit{
-		{twoPhaseFile, "a.refused(home.shard, r.Err) // and", "a.fail(asNotApplied(r.Err)) // and"},
-	}},
 	{"deciding for a caller that has left", "", notSerializable, []edit{
 		{"redis/txn/job.go", "case j.run.left():\n\t\treturn errLeft", "case false:\n\t\treturn errLeft"},
 		{attemptFile, "q.kind == wire.Try && a.run.left()", "false"},

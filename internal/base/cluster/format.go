@@ -59,7 +59,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: Format5, Newest: Format8}
+var BuildFormats = Formats{Oldest: Format7, Newest: Format8}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,

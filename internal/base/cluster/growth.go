@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Growth is an operator's word on how a cluster grows. With none it keeps its shards and cells. It needs Format6.
+// Growth is an operator's word on how a cluster grows. With none it keeps its shards and cells.
 type Growth struct {
 	// SplitBytes is the size by which a shard splits. At zero none splits, for any reason.
 	SplitBytes int64 `json:"split_bytes,omitempty"`

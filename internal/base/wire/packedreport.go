@@ -14,7 +14,7 @@ const (
 	maxUnpackedBytes = 64 << 20
 )
 
-// Pack moves Shards and Strays into Packed, if they are more than a few. It needs Format6.
+// Pack moves Shards and Strays into Packed, if they are more than a few.
 func (r *Report) Pack() {
 	if len(r.Shards)+len(r.Strays) >= leastPacked {
 		r.Packed = snappy.Encode(nil, codec.Marshal(&Report{Shards: r.Shards, Strays: r.Strays}))

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/spotkv/spotkv/internal/base/cluster"
 
-// These messages are sent only once a cell has been added, which needs Format6.
+// These messages are sent only once a cell has been added, or has asked for help.
 
 // GuestQuery asks any node for the records of some machines. Guests answers it, if the node has any of them.
 type GuestQuery struct{ Nodes []cluster.NodeID }

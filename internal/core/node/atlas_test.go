@@ -20,7 +20,7 @@ func (w *town) startCells(cells int, format cluster.Format) {
 		m.Pool = cluster.PoolID(rune('a' + i%5))
 		tables[m.Cell] = append(tables[m.Cell], m)
 	}
-	atlas := atlasOf(cluster.Format6, tables...)
+	atlas := atlasOf(cluster.Format8, tables...)
 	for i := range atlas {
 		atlas[i].Required = format
 	}
@@ -33,8 +33,8 @@ func (w *town) startCells(cells int, format cluster.Format) {
 func TestEveryLeaderHasANewFormatAsSoonAsAGatewayCanHearOfIt(t *testing.T) {
 	for cells := 1; cells <= 3; cells++ {
 		w := newTown(t)
-		w.startCells(cells, cluster.Format5)
-		told, used := func(n *Node) bool { return n.Format() == cluster.Format6 }, 0
+		w.startCells(cells, cluster.Format7)
+		told, used := func(n *Node) bool { return n.Format() == cluster.Format8 }, 0
 		for range 3000 {
 			if w.pass(10 * time.Millisecond); slices.ContainsFunc(w.nodes, told) {
 				break
@@ -42,7 +42,7 @@ func TestEveryLeaderHasANewFormatAsSoonAsAGatewayCanHearOfIt(t *testing.T) {
 		}
 		w.pass(100 * time.Millisecond)
 		for _, n := range w.nodes {
-			if n.host.Format == cluster.Format6 {
+			if n.host.Format == cluster.Format8 {
 				used++
 			}
 		}
@@ -55,7 +55,7 @@ func TestEveryLeaderHasANewFormatAsSoonAsAGatewayCanHearOfIt(t *testing.T) {
 func TestAPromptReplacementJoinsTheCellThatNeedsIt(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newTown(t)
-		w.startCells(2, cluster.Format6)
+		w.startCells(2, cluster.Format8)
 		w.pass(20 * time.Second)
 		dead := w.nodes[3+5*(seed%2)]
 		w.stop(dead)
@@ -74,23 +74,23 @@ func TestAPromptReplacementJoinsTheCellThatNeedsIt(t *testing.T) {
 
 func TestTheFormatNeverFalls(t *testing.T) {
 	w := newTown(t)
-	w.startCells(1, cluster.Format6)
+	w.startCells(1, cluster.Format8)
 	w.pass(5 * time.Second)
 	fall := func() {
 		for _, n := range w.nodes {
-			if n.Format() != cluster.Format6 {
+			if n.Format() != cluster.Format8 {
 				t.Fatalf("node %v is at format %d", n.Self().ID, n.Format())
 			}
 		}
 	}
 	// One that was off during the upgrade remembers a machine of the old release, which the others have forgotten.
 	back, forgotten := citizen(6, 0), citizen(7, 0)
-	forgotten.Formats.Newest = cluster.Format5
+	forgotten.Formats.Newest = cluster.Format7
 	w.start(back, append(w.nodes[0].roster.Machines(), forgotten), w.nodes[0].cells.atlas)
 	w.pass(5*time.Second, fall)
 	// Another is rolled back before it has stored the rise.
 	old := w.nodes[1].Self()
-	old.Formats.Newest, old.Version = cluster.Format5, old.Version+1
+	old.Formats.Newest, old.Version = cluster.Format7, old.Version+1
 	w.stop(w.nodes[1])
 	w.nodes[0].roster.Merge([]cluster.Machine{old})
 	w.pass(5*time.Second, fall)

@@ -111,9 +111,7 @@ func (c *census) spreadTime() {
 	c.out.Header.Wall, c.out.Header.Unsure = c.time, !c.clock.Sure()
 	if c.host != nil {
 		t := cluster.Moment{Time: c.clock.Time() + trails, Unsure: !c.clock.Sure(), Scales: c.cells.scales}
-		if c.host.Format >= cluster.Format6 { // until then, some replicas would take stored times for dates
-			t.Lead = c.clock.Lead() - trails
-		}
+		t.Lead = c.clock.Lead() - trails
 		c.host.Advance(c.now.Mono, t)
 	}
 }
@@ -130,9 +128,7 @@ func (c *census) tick() (wake time.Duration) {
 	if now >= c.due {
 		c.ask()
 	}
-	if c.host.Format >= cluster.Format6 {
-		c.keepAnchor()
-	}
+	c.keepAnchor()
 	if c.fresh && now < c.began+censusPatience {
 		return c.began + censusPatience
 	}

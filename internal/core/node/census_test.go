@@ -15,7 +15,7 @@ import (
 func TestANewNodeSoonKnowsByWhatTimeKeysExpire(t *testing.T) {
 	for seed := range uint64(8) {
 		w := newTown(t)
-		w.startCells(2, cluster.Format6)
+		w.startCells(2, cluster.Format8)
 		w.pass(20 * time.Second)
 		env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(seed, 0)), Log: slog.New(slog.DiscardHandler)}
 		options := Options{Machine: cluster.Machine{Addr: "new", Pool: "z"}, Seeds: []string{w.nodes[1].Self().Addr}, Memory: budget.ForNode(32 << 20)}

@@ -4,17 +4,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/core/replica"
-	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 func TestANewcomerToALostCellNamesAllItsMachinesAtOnce(t *testing.T) {
@@ -22,14 +18,14 @@ func TestANewcomerToALostCellNamesAllItsMachinesAtOnce(t *testing.T) {
 	for id := range cluster.NodeID(2 * cluster.BriefContacts) {
 		lost = append(lost, citizen(id+2, 0))
 	}
-	if d := newTown(t).start(citizen(1, 0), nil, atlasOf(cluster.Format6, lost)).describe(); len(d.Silent) != len(lost) {
+	if d := newTown(t).start(citizen(1, 0), nil, atlasOf(cluster.Format8, lost)).describe(); len(d.Silent) != len(lost) {
 		t.Errorf("it names %d of %d", len(d.Silent), len(lost))
 	}
 }
 
 func TestANodeFetchesTheStatusForOneWhoCannotReachThePlanner(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
-	atlas := atlasOf(cluster.Format6, table)
+	atlas := atlasOf(cluster.Format8, table)
 	w.start(table[0], table, atlas)
 	other := w.start(table[1], table, atlas)
 	w.pass(time.Second)
@@ -112,20 +108,5 @@ func TestASurvivorThatWasPausedVouchesOnlyOnceItHasHeardAMajority(t *testing.T) 
 			t.Errorf("%s it answers %+v", step.what, got)
 		}
 		w.mail = nil
-	}
-}
-
-func TestABackupWithoutACutIsRefusedOnceAShardHasBeenInATransaction(t *testing.T) {
-	contents := stoppedDisk()
-	var state replica.State
-	if err := codec.UnmarshalStrict(contents.States[0], &state); err != nil {
-		t.Fatal(err)
-	}
-	state.Ledger.Txns = &txns.Table{}
-	contents.States[0] = codec.Marshal(&state)
-	// No replica has come so far, so that nothing is read in any case.
-	request := wire.SnapshotRequest{Cluster: 7, Source: 1, Class: wire.Backup, MinIndex: 99}
-	if _, err := newTown(t).startOn(contents).OpenSnapshot(request); err == nil || !strings.Contains(err.Error(), "tear a transaction") {
-		t.Errorf("got %v", err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 func TestMachinesThatWereDrainedAndStoppedLeaveNobodyIsolated(t *testing.T) {
 	for _, drained := range []bool{true, false} {
 		w := newTown(t)
-		w.startCells(1, cluster.Format6)
+		w.startCells(1, cluster.Format8)
 		old := slices.Clone(w.nodes[2:])
 		for _, n := range old {
 			w.order(n, &wire.Drain{Cancel: !drained})

@@ -136,7 +136,7 @@ func (f *founding) create(order *wire.Create) (*wire.Welcome, error) {
 	for cell := range f.cells.atlas {
 		row := &f.cells.atlas[cell]
 		row.Required, row.NoStandbys = f.cells.atlas.ReadableFormat(), order.NoStandbys
-		if order.Growth != (cluster.Growth{}) && row.Required >= cluster.Format6 {
+		if order.Growth != (cluster.Growth{}) {
 			row.Growth, row.GrowthSet = order.Growth, 1
 		}
 	}

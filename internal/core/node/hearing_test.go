@@ -15,7 +15,7 @@ func TestOnlyAPlannerThatHearsMostOfItsCellSpeaksForIt(t *testing.T) {
 	for _, c := range []struct{ known, running int }{{1, 1}, {3, 1}, {3, 2}} {
 		w, speaks := newTown(t), false
 		for _, m := range cell[:c.running] {
-			w.start(m, cell[:c.known], atlasOf(cluster.Format7, cell))
+			w.start(m, cell[:c.known], atlasOf(cluster.Format8, cell))
 		}
 		w.pass(30 * time.Second)
 		w.order(w.nodes[0], &wire.Progress{Ask: true})
@@ -35,7 +35,7 @@ func TestAStartMissesLaterMachinesOnlyInThreePools(t *testing.T) {
 	for pools, want := range map[string]bool{"xxxx": true, "xxyy": true, "xyz": false} {
 		w, cell := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
 		for _, m := range cell {
-			w.start(m, cell, atlasOf(cluster.Format7, cell))
+			w.start(m, cell, atlasOf(cluster.Format8, cell))
 		}
 		n := w.nodes[0]
 		for i, pool := range pools {

@@ -19,7 +19,7 @@ func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
 	const mostSeeds = 2
 	for seed := range uint64(20 * mostSeeds) {
 		w := newTown(t)
-		w.startCells(2, cluster.Format6)
+		w.startCells(2, cluster.Format8)
 		w.pass(20 * time.Second)
 		seeds := []string{w.nodes[1].Self().Addr, w.nodes[1+seed/4%mostSeeds].Self().Addr}
 		lost := []*Node{w.nodes[3], w.nodes[8]}
@@ -45,7 +45,7 @@ func TestTheReplacementsOfAPoolJoinDifferentCells(t *testing.T) {
 
 func TestASeedChoosesTheCellItselfIfItsReferralsGoUnanswered(t *testing.T) {
 	w := newTown(t)
-	w.startCells(2, cluster.Format6)
+	w.startCells(2, cluster.Format8)
 	w.pass(20 * time.Second)
 	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 	options := Options{Machine: cluster.Machine{Addr: "new", Pool: "a", Formats: cluster.BuildFormats}, Seeds: []string{w.nodes[6].Self().Addr}, Memory: budget.ForNode(32 << 20)}
@@ -66,7 +66,7 @@ func TestASeedChoosesTheCellItselfIfItsReferralsGoUnanswered(t *testing.T) {
 
 func TestAMachineThatWaitsForItsCellSaysSoAndOutlivesItsSeeds(t *testing.T) {
 	w := newTown(t)
-	w.startCells(2, cluster.Format6)
+	w.startCells(2, cluster.Format8)
 	w.pass(20 * time.Second)
 	seed := w.nodes[6]
 	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
@@ -88,7 +88,7 @@ func TestAMachineThatWaitsForItsCellSaysSoAndOutlivesItsSeeds(t *testing.T) {
 // No machine has died, so no cell needs this one more than another.
 func TestOpenBugANewMachineWaitsLongForItsCell(t *testing.T) {
 	w := newTown(t)
-	w.startCells(2, cluster.Format7)
+	w.startCells(2, cluster.Format8)
 	w.pass(20 * time.Second)
 	seed := w.nodes[6].Self()
 	env := Env{Network: w, Disk: w, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}

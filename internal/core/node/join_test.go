@@ -14,7 +14,7 @@ func TestOpenBugASeedCanGoUnvisitedForMinutes(t *testing.T) {
 	w, cell := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
 	seeds := []string{"a", "b", "c"}
 	for _, m := range cell {
-		w.start(m, cell, atlasOf(cluster.Format7, cell)).options.Seeds = seeds
+		w.start(m, cell, atlasOf(cluster.Format8, cell)).options.Seeds = seeds
 	}
 	w.pass(10 * time.Second)
 	visited := map[cluster.NodeID][]string{}

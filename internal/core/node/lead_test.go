@@ -41,7 +41,7 @@ func TestALargeDiskIsEmptiedEarlier(t *testing.T) {
 
 func TestADistantNoticeIsAHintAgainOnceANearOneIsWithdrawn(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
-	n := w.start(table[0], table, atlasOf(cluster.Format6, table))
+	n := w.start(table[0], table, atlasOf(cluster.Format8, table))
 	for _, left := range []time.Duration{168 * time.Hour, time.Minute, 168 * time.Hour} {
 		n.Notify(Notice{Doomed: true, Left: left})
 		if w.pass(2 * time.Second); n.roster.Self().Doomed() != (left == time.Minute) {
@@ -53,7 +53,7 @@ func TestADistantNoticeIsAHintAgainOnceANearOneIsWithdrawn(t *testing.T) {
 func TestADistantDateIsAHintWhereATimeDaemonRuns(t *testing.T) {
 	const week = 168 * time.Hour
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
-	n := w.start(table[0], table, atlasOf(cluster.Format6, table))
+	n := w.start(table[0], table, atlasOf(cluster.Format8, table))
 	n.env.Kernel.Synchronized = true
 	n.Notify(Notice{Doomed: true, Left: week, At: w.now.Wall.Add(week)})
 	if w.pass(2 * time.Second); n.roster.Self().Doomed() || !n.Self().AtRisk {
@@ -63,7 +63,7 @@ func TestADistantDateIsAHintWhereATimeDaemonRuns(t *testing.T) {
 
 func TestANoticeThatIsPastWhenItComesStands(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
-	n := w.start(table[0], table, atlasOf(cluster.Format6, table))
+	n := w.start(table[0], table, atlasOf(cluster.Format8, table))
 	n.Notify(Notice{Doomed: true})
 	if w.pass(3 * time.Minute); !n.roster.Self().Doomed() {
 		t.Error("the machine takes copies again")

@@ -9,9 +9,6 @@ import (
 
 // nameplates returns those for this cell's next row. Of a machine that this node never met, only the old row knows.
 func (c *cells) nameplates(contacts []cluster.Contact, old *cluster.CellSummary) (plates []cluster.Nameplate) {
-	if c.format() < cluster.Format7 {
-		return nil
-	}
 	for _, contact := range contacts {
 		m := old.Machine(contact)
 		if p := c.roster.Get(contact.ID); p != nil && p.Name != "" {
@@ -24,7 +21,7 @@ func (c *cells) nameplates(contacts []cluster.Contact, old *cluster.CellSummary)
 
 // lacksNameplates reports whether a row was written before it could have any.
 func (c *cells) lacksNameplates(row *cluster.CellSummary) bool {
-	return len(row.Nameplates) == 0 && len(row.Contacts) > 0 && c.format() >= cluster.Format7
+	return len(row.Nameplates) == 0 && len(row.Contacts) > 0
 }
 
 // silentRows names every machine of the cells that do not answer this node's planner.
@@ -40,7 +37,7 @@ func (c *cells) silentRows() (rows []cluster.CellSummary) {
 // unmet returns the machines of the old row that this node does not know, and that the next row's contacts leave out.
 func (c *cells) unmet(contacts []cluster.Contact, old *cluster.CellSummary) (unmet []cluster.Contact) {
 	for _, m := range slices.Concat(old.Contacts, old.Unmet) {
-		if c.roster.Get(m.ID) == nil && !old.Fences(m.ID) && !slices.Contains(contacts, m) && len(contacts)+len(unmet) < maxContacts && c.format() >= cluster.Format7 {
+		if c.roster.Get(m.ID) == nil && !old.Fences(m.ID) && !slices.Contains(contacts, m) && len(contacts)+len(unmet) < maxContacts {
 			unmet = append(unmet, m)
 		}
 	}

@@ -104,7 +104,7 @@ func (w *town) order(n *Node, c wire.Control) {
 func TestFencedMachinesHearOfItFromAnotherCellBeforeTheyServe(t *testing.T) {
 	w := newTown(t)
 	well, lost, fresh := []cluster.Machine{citizen(1, 0)}, []cluster.Machine{citizen(2, 1), citizen(3, 1)}, []cluster.Machine{citizen(4, 1)}
-	atlas := atlasOf(cluster.Format6, well, lost)
+	atlas := atlasOf(cluster.Format8, well, lost)
 	other, heir := w.start(well[0], well, atlas), w.start(fresh[0], fresh, atlas)
 	w.pass(10 * time.Second)
 	w.order(heir, &wire.Fence{Nodes: []cluster.NodeID{2, 3}})
@@ -130,7 +130,7 @@ func TestFencedMachinesHearOfItFromAnotherCellBeforeTheyServe(t *testing.T) {
 
 func TestAMachineThatMissedTheStandbysSettingDoesNotUndoIt(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
-	atlas := atlasOf(cluster.Format6, table)
+	atlas := atlasOf(cluster.Format8, table)
 	told := w.start(table[1], table, atlas)
 	w.pass(10 * time.Second)
 	w.order(told, &wire.SetStandbys{On: false})
@@ -146,19 +146,19 @@ func TestAMachineThatMissedTheStandbysSettingDoesNotUndoIt(t *testing.T) {
 func TestAnOldReleaseThatStartsAfterTheUpgradeChangesNothing(t *testing.T) {
 	for _, forgotten := range []bool{false, true} {
 		w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
-		table[0].OnDemand, table[0].Formats.Newest = true, cluster.Format5
+		table[0].OnDemand, table[0].Formats.Newest = true, cluster.Format7
 		now := slices.Clone(table)
 		if now[0].Gone = true; forgotten {
 			now = now[1:]
 		}
-		atlas := atlasOf(cluster.Format6, table[1:])
+		atlas := atlasOf(cluster.Format8, table[1:])
 		upgraded := []*Node{w.start(table[1], now, atlas), w.start(table[2], now, atlas)}
 		w.pass(10 * time.Second)
 		for range 3 {
-			old := w.start(table[0], table, atlasOf(cluster.Format5, table))
+			old := w.start(table[0], table, atlasOf(cluster.Format7, table))
 			w.pass(5*time.Second, func() {
 				for _, n := range upgraded {
-					if n.reporting.to == old.Self().ID || n.Format() != cluster.Format6 {
+					if n.reporting.to == old.Self().ID || n.Format() != cluster.Format8 {
 						t.Fatalf("the planner is %v, and the format %d", n.reporting.to, n.Format())
 					}
 				}
@@ -168,7 +168,7 @@ func TestAnOldReleaseThatStartsAfterTheUpgradeChangesNothing(t *testing.T) {
 			}
 		}
 		table[0].Formats = cluster.BuildFormats
-		w.start(table[0], table, atlasOf(cluster.Format5, table))
+		w.start(table[0], table, atlasOf(cluster.Format7, table))
 		if w.pass(25 * time.Second); upgraded[0].reporting.to != 1 { // one that has just restarted does not plan
 			t.Errorf("once it is upgraded, the planner is %v", upgraded[0].reporting.to)
 		}
@@ -177,7 +177,7 @@ func TestAnOldReleaseThatStartsAfterTheUpgradeChangesNothing(t *testing.T) {
 
 func TestAFencedNodeLeavesItsNextLifeAWayToTheCluster(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
-	atlas := atlasOf(cluster.Format6, table)
+	atlas := atlasOf(cluster.Format8, table)
 	fenced, news := w.start(table[1], table, atlas), cluster.CellSummary{Fenced: []cluster.NodeID{2, 3}}
 	fenced.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 3, To: 2}, Control: []wire.Control{&wire.Machines{List: news.FencedMachines()}}})
 	if exile, ok := errors.AsType[*ExileError](fenced.Err()); !ok || !slices.Equal(exile.Seeds, []string{table[0].Addr}) {
@@ -187,7 +187,7 @@ func TestAFencedNodeLeavesItsNextLifeAWayToTheCluster(t *testing.T) {
 
 func TestANodeOfAFencedCellLeavesItsNextLifeAWayToAnother(t *testing.T) {
 	own, other := []cluster.Machine{citizen(1, 0), citizen(2, 0)}, []cluster.Machine{citizen(3, 1)}
-	fenced, news := newTown(t).start(own[1], own, atlasOf(cluster.Format6, own, other)), cluster.CellSummary{Fenced: []cluster.NodeID{1, 2}}
+	fenced, news := newTown(t).start(own[1], own, atlasOf(cluster.Format8, own, other)), cluster.CellSummary{Fenced: []cluster.NodeID{1, 2}}
 	fenced.Receive(&wire.Frame{Header: wire.Header{Cluster: 7, From: 3, To: 2}, Control: []wire.Control{&wire.Machines{List: news.FencedMachines()}}})
 	if exile, ok := errors.AsType[*ExileError](fenced.Err()); !ok || !slices.Equal(exile.Seeds, []string{other[0].Addr}) {
 		t.Errorf("it ends with %#v", fenced.Err())
@@ -240,7 +240,7 @@ func TestANodeStopsBesideAReleaseBelowTheFloor(t *testing.T) {
 	}
 	w.pass(10*time.Second, func() {
 		for _, n := range w.nodes {
-			if n.Err() != nil || n.host.Format < cluster.Format5 {
+			if n.Err() != nil || n.host.Format < cluster.Format7 {
 				t.Fatalf("after a stop of the whole fleet the format is %d: %v", n.host.Format, n.Err())
 			}
 		}

@@ -10,7 +10,7 @@ import (
 func TestANodeThatKeepsRestartingDoesNotPlan(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
 	table[0].OnDemand = true
-	atlas := atlasOf(cluster.Format5, table)
+	atlas := atlasOf(cluster.Format7, table)
 	for _, m := range table {
 		w.start(m, table, atlas)
 	}

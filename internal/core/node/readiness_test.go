@@ -21,7 +21,7 @@ type starter struct {
 func newStarter(t *testing.T) *starter {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
 	table[0].OnDemand = true
-	atlas := atlasOf(cluster.Format6, table, []cluster.Machine{citizen(4, 1)})
+	atlas := atlasOf(cluster.Format8, table, []cluster.Machine{citizen(4, 1)})
 	w.start(table[0], table, atlas)
 	w.start(table[1], table, atlas)
 	w.pass(time.Minute)

@@ -10,7 +10,7 @@ import (
 
 func TestAnyMachinePassesOnADrain(t *testing.T) {
 	w := newTown(t)
-	w.startCells(1, cluster.Format6)
+	w.startCells(1, cluster.Format8)
 	via, target := w.nodes[0], w.nodes[1]
 	for _, cancel := range []bool{false, true} {
 		w.order(via, &wire.Relay{From: 99, To: target.Self().ID, Drain: &wire.Drain{Cancel: cancel}})
@@ -23,7 +23,7 @@ func TestAnyMachinePassesOnADrain(t *testing.T) {
 func TestALateDrainDoesNotUndoItsCancel(t *testing.T) {
 	for _, arrivedOnce := range []bool{false, true} {
 		w := newTown(t)
-		w.startCells(1, cluster.Format6)
+		w.startCells(1, cluster.Format8)
 		via, target := w.nodes[0], w.nodes[1]
 		drain := &wire.Relay{From: 99, To: target.Self().ID, Drain: &wire.Drain{After: target.Self().Version}}
 		if arrivedOnce {
@@ -46,7 +46,7 @@ func (promptDisk) SaveIdentity(_ []byte, done func()) { done() }
 
 func TestAnOperatorsQuestionsToThePlannerGoThroughAnotherMachineAndBack(t *testing.T) {
 	w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0)}
-	atlas := atlasOf(cluster.Format6, table)
+	atlas := atlasOf(cluster.Format8, table)
 	w.start(table[0], table, atlas).env.Disk = promptDisk{w}
 	other := w.start(table[1], table, atlas)
 	w.pass(time.Second)

@@ -17,7 +17,7 @@ func TestTheWitnessesOfAShutdownOutlastAnyOtherZone(t *testing.T) {
 			table[i].Zone = cluster.ZoneID(fmt.Sprint(3 * i / machines))
 		}
 		for _, m := range table {
-			w.start(m, table, atlasOf(cluster.Format6, table))
+			w.start(m, table, atlasOf(cluster.Format8, table))
 		}
 		w.pass(3 * time.Second)
 		for _, n := range w.nodes {
@@ -56,7 +56,7 @@ func TestTheLastNodeToStopHasWitnesses(t *testing.T) {
 			table[i] = citizen(cluster.NodeID(i+1), 0)
 		}
 		for _, m := range table {
-			w.start(m, table, atlasOf(cluster.Format6, table))
+			w.start(m, table, atlasOf(cluster.Format8, table))
 		}
 		w.pass(3 * time.Second)
 		last := w.nodes[0]
@@ -84,7 +84,7 @@ func TestTheLastThreeOfAShutdownNeedAnEarlierMachine(t *testing.T) {
 		table[i] = citizen(cluster.NodeID(i+1), 0)
 	}
 	for _, m := range table {
-		w.start(m, table, atlasOf(cluster.Format6, table))
+		w.start(m, table, atlasOf(cluster.Format8, table))
 	}
 	w.pass(3 * time.Second)
 	for _, step := range [][]*Node{w.nodes[3:], w.nodes[:3]} {

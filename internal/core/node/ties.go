@@ -15,9 +15,8 @@ const tieBlur = 50 * time.Millisecond
 // rescale follows a change of the atlas, or of the cells that are silent.
 func (c *cells) rescale() {
 	c.scales = c.atlas.Scales(c.spec, c.Self().Cell)
-	mayTie := c.atlas.ActiveFormat() >= cluster.Format7 // the news that a cell needs help can be missed too
 	for cell := range c.scales {
-		c.scales[cell].Awaited = c.scales[cell].Loose && mayTie && !c.atlas[cell].Leaderless
+		c.scales[cell].Awaited = c.scales[cell].Loose && !c.atlas[cell].Leaderless // the news that a cell needs help can be missed too
 	}
 	for _, cell := range c.silent {
 		if int(cell) < len(c.scales) {

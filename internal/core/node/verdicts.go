@@ -31,7 +31,7 @@ func (c *cells) publish(revivals []cluster.Revival) {
 	}
 }
 
-// native is cluster.CellSummary.Native.
+// native is cluster.CellSummary.Native. The founders are stored, so they may be from any release.
 func (c *cells) native() bool {
 	earlier := func(m cluster.Machine) bool { return m.Formats.Newest < cluster.Format7 }
 	return slices.ContainsFunc(c.atlas, func(row cluster.CellSummary) bool { return row.Native }) || (c.founders() != nil && !slices.ContainsFunc(c.founders(), earlier))

@@ -34,13 +34,10 @@ func (f *fleet) berths(cell cluster.CellID, all bool) (list []wire.Berth) {
 	return list
 }
 
-// takeBerths makes guests of another cell's. An earlier release has only offers, and does not say how much room those have.
+// takeBerths makes guests of another cell's.
 func (n *neighbours) takeBerths(t *wire.Tidings) {
-	p, berths := n.p, t.Berths
-	for i := 0; i < len(t.Offers) && t.Berths == nil; i++ {
-		berths = append(berths, wire.Berth{Machine: t.Offers[i], Room: maxWindow * (p.largest + replicaOverhead)})
-	}
-	for _, b := range berths {
+	p := n.p
+	for _, b := range t.Berths {
 		if b.Machine.ID == 0 || b.Machine.Cell == p.cell {
 			continue
 		}

@@ -45,11 +45,11 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 	return nil
 }
 
-// CheckFounders refuses machines of an earlier release. Each founder works out the first placement, and theirs has no teams.
+// CheckFounders refuses machines of a release that this one cannot run beside.
 func CheckFounders(machines []cluster.Machine) error {
-	for _, m := range machines {
-		if newest := m.Formats.Newest; min(newest, cluster.Format6) != min(machines[0].Formats.Newest, cluster.Format6) {
-			return fmt.Errorf("%s and %s run different releases: found a cluster on one release, with empty data directories", machines[0].Name, m.Name)
+	for i := range machines {
+		if err := cluster.BuildFormats.CheckPeer(&machines[i]); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 // Where the lists of revivals show nothing, one history looks like an earlier stage of the other. But an earlier stage can commit nothing.
 // So when two groups say that they serve one shard, the planner has the earlier one try. If it can, they are in dispute.
 
-// challengeFor is ample time for a deposed leader to find out. One of release 92107043 takes no challenge.
+// challengeFor is ample time for a deposed leader to find out.
 const challengeFor = 10 * time.Second
 
 // double is a leader that serves a shard beside the one that the planner goes by.

@@ -120,10 +120,10 @@ func TestJoinersGoWhereTheirPoolIsShort(t *testing.T) {
 	}
 }
 
-func TestFoundersMustRunOneRelease(t *testing.T) {
+func TestNoFounderIsBelowTheFloor(t *testing.T) {
 	machines := dozen.founders(rand.New(rand.NewPCG(1, 1)))
-	machines[3].Formats.Newest = cluster.Format5
-	if err := Found(cluster.Spec{Shards: 8, Cells: 1}, machines); err == nil || !strings.Contains(err.Error(), "different releases") {
+	machines[3].Formats.Newest = cluster.BuildFormats.Oldest - 1
+	if err := Found(cluster.Spec{Shards: 8, Cells: 1}, machines); err == nil || !strings.Contains(err.Error(), "reads only up to format") {
 		t.Errorf("got %v", err)
 	}
 }

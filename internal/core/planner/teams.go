@@ -190,7 +190,7 @@ func (p *Planner) yieldTo(s *shard, member int, seat *machine) gain {
 	case !s.votes(member) || !p.fleet.trusted(seat):
 	case s.standby.Has(at) && !from.OnDemand && from.fill(p.largest) <= cluster.StandbyFill: // or it may not stay as the standby
 		return take(order{action: wire.Promote, replica: s.idOf(member), standby: true}, -votersFirst*s.crowdingAdded(member, seat))
-	case s.votes(at) && at > member && s.leader.Formats.Newest >= cluster.Format6:
+	case s.votes(at) && at > member:
 		return take(order{action: wire.Prefer, replica: s.idOf(at)}, 0)
 	}
 	return gain{}

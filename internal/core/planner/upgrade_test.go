@@ -22,7 +22,7 @@ func TestTheOldMachineThatIsKeptForLastIsNotGivenUp(t *testing.T) {
 			r.table[i].Formats = cluster.BuildFormats
 		}
 		last := &r.table[5]
-		last.OnDemand, last.Formats.Newest, last.SilentSince = true, cluster.Format5, r.now
+		last.OnDemand, last.Formats.Newest, last.SilentSince = true, cluster.BuildFormats.Oldest, r.now
 		c.edit(&last.Machine)
 		r.SetMachines(r.table)
 		r.Observe(1, r.leads(1, 1, 1))

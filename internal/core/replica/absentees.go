@@ -4,19 +4,15 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
 // An absentee is a member that was dropped in a wave while it was silent or ailing, to make way for another copy. Its disk may
 // still be the last with the shard, so it counts as a survivor that is away. The configuration names it for as long as any
 // member is doomed, so that every later leader knows of it too.
 
-// absenteeOutlasts takes every machine that is away for one, until configurations can name them.
+// absenteeOutlasts reports whether the disk of some absentee outlasts a deadline.
 func absenteeOutlasts(r *Replica, due cluster.Millis) bool {
 	h := r.host
-	if h.Format < cluster.Format7 {
-		return slices.ContainsFunc(h.Roster.Known(), func(p *roster.Peer) bool { return (p.Silent() || p.Ailing) && h.diskOutlasts(p, due) })
-	}
 	return slices.ContainsFunc(r.state.Config.Absent, func(node cluster.NodeID) bool { return h.diskOutlasts(h.Roster.Get(node), due) })
 }
 
@@ -39,17 +35,13 @@ func absenteesAfter(r *Replica, next *cluster.Config) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), func(node cluster.NodeID) bool { return !r.host.diskOutlasts(r.host.Roster.Get(node), r.host.time) })
 }
 
-func listsAbsentees(r *Replica) bool { return r.host.Format >= cluster.Format7 }
-
 // listAbsentees completes a configuration that is about to be proposed.
 func listAbsentees(r *Replica, next *cluster.Config) {
-	if listsAbsentees(r) {
-		next.Absent = absenteesAfter(r, next)
-	}
+	next.Absent = absenteesAfter(r, next)
 }
 
 // absenteesAreStale reports whether a wave has ended with no change that would have struck them out, as when notices are withdrawn.
 func absenteesAreStale(r *Replica) bool {
 	c := &r.state.Config
-	return len(c.Absent) > 0 && listsAbsentees(r) && !c.Joint() && !c.Parked() && !inWave(r, c)
+	return len(c.Absent) > 0 && !c.Joint() && !c.Parked() && !inWave(r, c)
 }

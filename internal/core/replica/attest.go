@@ -65,9 +65,7 @@ func (o office) ServerMayLack(p wire.Poll, index uint64) bool {
 	if at < 0 {
 		return true
 	}
-	if l.r.host.Format >= cluster.Format6 { // older gateways need a second try for this
-		index = min(index, l.r.Applied()) // its own value would be no newer
-	}
+	index = min(index, l.r.Applied()) // its own value would be no newer
 	f, known := &l.followers[at], uint64(0)
 	if p.Committed.Term == l.term {
 		known = p.Committed.Index

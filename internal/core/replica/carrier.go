@@ -42,7 +42,7 @@ type carriageNews struct {
 // imperilled reports whether a replica is doomed, and its shard can save writes on doomed machines alone.
 func imperilled(r *Replica) bool {
 	h, c := r.host, &r.state.Config
-	if !h.self().Doomed() || h.Format < cluster.Format6 || c.Member(r.ID()) == nil {
+	if !h.self().Doomed() || c.Member(r.ID()) == nil {
 		return false
 	}
 	doomed := func(node cluster.NodeID) bool { return h.deadline(h.Roster.Get(node)) != noDeadline }
@@ -114,7 +114,6 @@ func (c *carriage) hear(r *Replica, m *wire.ShardMessage) {
 		c.begin(r)
 	case (m.Kind == wire.Append || m.Kind == wire.Heartbeat) && m.Term >= r.Term():
 		c.heard = r.now()
-		restrainSender(r, m)
 	default:
 		c.noteLeaderless(r, m)
 	}

@@ -13,7 +13,7 @@ func TestALeaderListsItsRevivalOnceInAnyTerm(t *testing.T) {
 	w.narrate("OK", "cluster 5 5", "send 1 SET k v")
 	for _, m := range w.machines {
 		r := m.host.Replica(0)
-		m.host.Format, r.outset.unlisted, r.outset.term = cluster.Format7, true, 100
+		r.outset.unlisted, r.outset.term = true, 100
 	}
 	w.narrate("OK", "send 1 SET k v", "wait 300ms")
 	for _, m := range w.machines {

@@ -95,22 +95,20 @@ type relic struct {
 	unstored *rows.Layer
 }
 
-// leavesRelics holds for a damaged replica too, whose bad block may have none of the children's rows.
-func leavesRelics(r *Replica) bool { return r.host.Format >= cluster.Format7 && hasRows(r) }
-
 // hasRows reports whether a replica has any that a recovery could use, if it can read them.
+// That holds for a damaged replica too, whose bad block may have none of the children's rows.
 func hasRows(r *Replica) bool { return !r.state.Hollow || r.state.Relic }
 
 // awaitsRoomForRelics reports whether a replica must stay as it is, since its shard has reached some depth without it,
 // and the disk could not write the children's unstored rows.
 func awaitsRoomForRelics(r *Replica, depth cluster.Depth) bool {
-	return depth > r.state.Config.Depth && leavesRelics(r) && r.host.Disk.Free() <= r.host.Unstored()
+	return depth > r.state.Config.Depth && hasRows(r) && r.host.Disk.Free() <= r.host.Unstored()
 }
 
 // cutRelics takes a closed replica apart. It returns nil if the rows cannot be read.
 func cutRelics(old *Replica, depth cluster.Depth) map[cluster.ShardID]relic {
 	h, s := old.host, &old.state
-	if !leavesRelics(old) {
+	if !hasRows(old) {
 		return nil
 	}
 	relics := map[cluster.ShardID]relic{}

@@ -14,7 +14,7 @@ func TestNoRowsGoToABackupByAnOlderProgram(t *testing.T) {
 	for _, c := range []struct {
 		format, reads cluster.Format
 		refused       bool
-	}{{cluster.Format6, 0, false}, {cluster.Format7, 0, true}, {cluster.Format7, cluster.Format7, false}} {
+	}{{cluster.Format8, cluster.Format7, true}, {cluster.Format7, 0, true}, {cluster.Format7, cluster.Format7, false}} {
 		host.Format = c.format
 		if _, err := host.OpenSnapshot(&wire.SnapshotRequest{Class: wire.Backup, Cut: 7, Reads: c.reads}); (err != nil) != c.refused {
 			t.Errorf("%+v: got %v", c, err)

@@ -21,7 +21,7 @@ const (
 
 // reminderGap returns that time, or zero on a node with so few replicas that each may speak at every turn.
 func reminderGap(h *Host) time.Duration {
-	if gap := time.Duration(len(h.ordered)) * reminderEach; gap > move.OrderInterval && h.Format >= cluster.Format7 {
+	if gap := time.Duration(len(h.ordered)) * reminderEach; gap > move.OrderInterval {
 		return min(gap, mostReminderGap)
 	}
 	return 0

@@ -36,22 +36,6 @@ func TestWhoTakesASalvagedCopy(t *testing.T) {
 	}
 }
 
-// Until the cluster has the format, a node may go back to a release that could not open such a copy. So every wave parks.
-func TestNothingIsSalvagedBeforeFormat6(t *testing.T) {
-	w := newStory(t)
-	w.tell("cluster 6 5")
-	for _, m := range w.machines {
-		m.host.Format = cluster.Format6 - 1
-	}
-	w.tell("notice 5s 1 2 3 6", "notice 30s 4 5", "wait 3s")
-	if config := w.machine("5").replica().Config(); !config.Parked() {
-		t.Errorf("the shard has not parked: %+v", config)
-	}
-	if w.tell("crash 1 2 3 4", "reprieve 6", "wait 5s"); w.machine("6").replica() != nil {
-		t.Error("a copy was salvaged")
-	}
-}
-
 // A wave imperils thousands on a node, which has one processor for them and for its handovers.
 func TestDoomedReplicasSleepWhileAVoterStays(t *testing.T) {
 	w := newStory(t)

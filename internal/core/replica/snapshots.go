@@ -71,7 +71,7 @@ func (l *leader) orderSnapshots() {
 				own.Urgency.Safe = min(own.Urgency.Safe, cluster.ReplicationFactor-1) // writes wait for it, so it is a repair
 			}
 			own.Replica, own.MinIndex = f.id, max(f.move.Least(), f.match, l.r.log.prevIndex)
-			if l.r.host.Format >= cluster.Format7 && awaitedCopies(l).Has(i) {
+			if awaitedCopies(l).Has(i) {
 				own.Applied = l.r.Applied()
 			}
 			l.r.host.Out.Control(f.peer.Contact(), &own)

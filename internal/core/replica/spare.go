@@ -41,7 +41,7 @@ func keeps(p *roster.Peer) bool { return !p.Silent() && p.Horizon() >= cluster.S
 // isLone reports whether a replica leads a shard that is parked or bound to be, and is its only member on a machine that keeps it.
 func isLone(r *Replica) bool {
 	h, c := r.host, &r.state.Config
-	if r.leader == nil || h.Format < cluster.Format6 || !keeps(h.self()) ||
+	if r.leader == nil || !keeps(h.self()) ||
 		slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return m.ID != r.ID() && keeps(h.Roster.Get(m.Node)) }) {
 		return false
 	}
@@ -56,7 +56,7 @@ func onlyOwnPoolStays(h *Host) bool {
 // noteDropped takes in that a member has left the configuration.
 func (s *sparing) noteDropped(r *Replica, m *cluster.Member) {
 	h := r.host
-	if m.Node != h.self().ID && h.Format >= cluster.Format7 && keeps(h.self()) && keeps(h.Roster.Get(m.Node)) && onlyOwnPoolStays(h) {
+	if m.Node != h.self().ID && keeps(h.self()) && keeps(h.Roster.Get(m.Node)) && onlyOwnPoolStays(h) {
 		if s.begun = m.Node; r.leader != nil {
 			s.tick(r) // before the log that was kept for it goes
 		}

@@ -37,7 +37,7 @@ func TestAReplicaLeavesNoChildThatARecoveryHasUndone(t *testing.T) {
 		w := newStory(t)
 		w.do("cluster", []string{"5", "5"})
 		h := w.machine("2").host
-		h.Format = cluster.Format7
+		h.Format = cluster.BuildFormats.Newest
 		h.Replica(0).onRemoved(&wire.ShardMessage{Reject: true, Commit: 1})
 		if remove(h.Replica(0)); !h.Empty() {
 			t.Errorf("removed by %s, it leaves the shards %v", way, ShardsOn(h))

@@ -31,12 +31,12 @@ type State struct {
 	Config               cluster.Config
 	Admissions           membership.Admissions `cbor:",omitempty"`
 	Ledger               serve.Ledger
-	// Splits has the entries that split the shard. Hollow means that the replica has missed its split: see hollow.go. Both need Format6.
+	// Splits has the entries that split the shard. Hollow means that the replica has missed its split: see hollow.go.
 	Splits []wire.LogEnd `cbor:",omitempty"`
 	Hollow bool          `cbor:",omitempty"`
-	// Relic means that a hollow replica has rows from before its split, which only a recovery uses. It needs Format7.
+	// Relic means that a hollow replica has rows from before its split, which only a recovery uses.
 	Relic bool `cbor:",omitempty"`
-	// Tail is the log after Applied, in a salvaged copy or one that was pledged, until its first checkpoint. It needs Format6.
+	// Tail is the log after Applied, in a salvaged copy or one that was pledged, until its first checkpoint.
 	Tail tail `cbor:",omitempty"`
 }
 

@@ -25,7 +25,7 @@ func (w *world) parseStep(words []string) *wire.Step {
 	n := uint64(w.number(words[1][1:]))
 	s := &wire.Step{
 		Kind: stepKinds[words[0]], ID: wire.TxnID{Session: uint64(words[1][0]), Number: n}, Birth: n,
-		Ticket: wire.TicketAt(storyEpoch.Add(time.Hour), n), Patience: 2 * time.Second, Shards: []cluster.ShardID{1},
+		Ticket: wire.Ticket(uint64(storyEpoch.Add(time.Hour))<<20 | n), Patience: 2 * time.Second, Shards: []cluster.ShardID{1},
 	}
 	if words[1][0] == 'P' {
 		s.Home = 1

@@ -330,7 +330,7 @@ func (w gatewayNetwork) Send(to cluster.Contact, f *wire.Frame) {
 			w.frames = append(w.frames, &wire.Frame{
 				Header: wire.Header{Cluster: storySpec.ID, From: planner, To: f.From, Wall: w.wall()},
 				Control: []wire.Control{&wire.MapReply{
-					Spec: storySpec, Format: cluster.Format6, Planner: planner, Machines: w.records(), Since: q.Since, Cursor: wire.MapCursor{Epoch: 1, Version: 1}, Routes: wire.Routes{w.route},
+					Spec: storySpec, Format: cluster.BuildFormats.Newest, Planner: planner, Machines: w.records(), Since: q.Since, Cursor: wire.MapCursor{Epoch: 1, Version: 1}, Routes: wire.Routes{w.route},
 				}},
 			})
 		}

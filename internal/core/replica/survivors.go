@@ -164,7 +164,7 @@ func advanceKept(l *leader) {
 
 // listOwed completes a configuration that is about to be proposed.
 func listOwed(l *leader, next *cluster.Config) {
-	if next.Sealed && !l.config().Sealed && l.r.host.Format >= cluster.Format7 {
+	if next.Sealed && !l.config().Sealed {
 		next.Owed = l.serving.LastWrite()
 	}
 	if !next.Sealed || l.kept >= next.Owed {

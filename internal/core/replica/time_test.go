@@ -37,7 +37,7 @@ func TestADateThatIsYetToComeIsNotPastOnAShardWhoseLogIsAhead(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})
 	m := w.machine("1")
-	m.skew, m.host.Format = time.Hour, cluster.Format6
+	m.skew = time.Hour
 	for i, text := range []string{"SET k ahead", "EVAL redis.call('SET',KEYS[1],'v','PXAT',ARGV[1])return(redis.call('EXISTS',KEYS[1])) 1 k " + strconv.Itoa(int(w.wall().Add(time.Minute)))} {
 		q := w.attempt(1, text)
 		q.Sent, q.Deadline = 0, q.Deadline.Add(time.Hour)

@@ -8,7 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Before Format7 a former self lists no revival, and only its version tells.
+// A former self from an old disk may list no revival, and then only its version tells.
 func TestARouteThatLeadsNowhereIsNotGivenUpForAnOlderOne(t *testing.T) {
 	w := newMapWorld(t, 1, Options{})
 	w.run(time.Second)

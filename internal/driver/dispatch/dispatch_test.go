@@ -26,7 +26,7 @@ const unanswered = "unanswered"
 
 // dialEchoes starts nodes that answer each request with its body, and a dispatcher.
 func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
-	atlas := wire.MapReply{Spec: cluster.Spec{ID: 1, Shards: shards, Cells: 1}, Planner: 1, Cursor: wire.MapCursor{Epoch: 1}, Format: cluster.Format5}
+	atlas := wire.MapReply{Spec: cluster.Spec{ID: 1, Shards: shards, Cells: 1}, Planner: 1, Cursor: wire.MapCursor{Epoch: 1}, Format: cluster.BuildFormats.Oldest}
 	networks, ready := make([]*transport.Transport, nodes), make(chan struct{})
 	for i := range networks {
 		id := cluster.NodeID(i + 1)
@@ -64,7 +64,7 @@ func dialEchoes(t testing.TB, nodes int, secret string) *Dispatcher {
 }
 
 func TestTheFormatIsKnownOnceDialReturns(t *testing.T) {
-	if got := dialEchoes(t, 1, "").Format(); got != cluster.Format5 {
+	if got := dialEchoes(t, 1, "").Format(); got != cluster.BuildFormats.Oldest {
 		t.Errorf("the format is %d", got)
 	}
 }

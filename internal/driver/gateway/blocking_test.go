@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -136,14 +135,6 @@ func TestWaitsPastTheirMemoryAreRefused(t *testing.T) {
 		first.expect("nil")
 		time.Sleep(3 * time.Second)
 		second.block(wide("b")).expect("nil")
-	})
-}
-
-func TestBlockingCommandsWaitForTheUpgrade(t *testing.T) {
-	old := commandtest.NewCluster(1)
-	old.Shard(0).Format = cluster.Format5
-	withClients(t, old, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
-		dial().block("blpop q 0").expect("-ERR this command needs cluster format 6")
 	})
 }
 

@@ -16,13 +16,13 @@ func (p *peer) as(driver string) *peer {
 
 func TestAPipelineOfGoRedisIsAnsweredInTimeOnASlowConnection(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, beforeTrains(taking(1200*time.Millisecond)), Options{WriteHold: DefaultWriteHold})
+		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		p := dial().as("go-redis(,go1.26)")
 		time.Sleep(time.Second)
 		p.do("incr", "earlier")
 		began := time.Now()
-		p.send("incr a", "incr b", "incr c")
+		p.send(incrAlone+"a", incrAlone+"b", incrAlone+"c")
 		if p.expect("1", "1", "-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
 			t.Errorf("it took %v", time.Since(began))
 		}

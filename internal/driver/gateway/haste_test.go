@@ -8,17 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
-	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
-// beforeTrains makes a cluster one that is being upgraded, where short pipelines go one command at a time.
-func beforeTrains(c *commandtest.Cluster) *commandtest.Cluster {
-	c.Shard(0).Format = cluster.Format5
-	return c
-}
+// incrAlone and a key make a script. Up to three of those go one after another, and not as one transaction.
+const incrAlone = "eval return(redis.call('incr',KEYS[1])) 1 "
 
 // go-redis sends its commands again after 3 s.
 func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
@@ -32,11 +27,9 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 		"a pipeline on shards that are away": {[]string{"incr a", "incr away1", "incr away2"}, []string{"1", "-NOTAPPLIED", "-NOTAPPLIED"}, time.Millisecond},
 		"and on one that serves":             {[]string{"incr away1", "incr away2", "incr a"}, []string{"-NOTAPPLIED", "-NOTAPPLIED", "1"}, time.Millisecond},
 		"and behind one that stalled":        {[]string{"incr stalls", "incr away"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
-		"the same before trains":             {[]string{"incr stalls", "incr away"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
 		"a read that is behind a write":      {[]string{"incr a", "get away1"}, []string{"1", "-NOTAPPLIED"}, time.Millisecond},
 		"a transaction on slow shards":       {[]string{"mset a 1 b 2 c 3"}, []string{"-UNKNOWN"}, 2 * time.Second},
 		"one with time for both rounds":      {[]string{"mset a 1 b 2 c 3"}, []string{"+OK"}, time.Second},
-		"such a transaction before trains":   {[]string{"mset a 1 b 2 c 3"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
 		"a script on a shard that is away":   {[]string{"evalsha " + sha + " 1 a"}, []string{"-NOTAPPLIED"}, time.Hour},
 		"a slow lookup, and then its shard":  {[]string{"evalsha " + sha + " 1 away"}, []string{"-NOTAPPLIED"}, 2 * time.Second},
 	} {
@@ -54,9 +47,6 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 					}
 					return apply()
 				})
-				if strings.HasSuffix(name, "before trains") {
-					beforeTrains(backend)
-				}
 				dial, stop := servePipesOver(t, backend, Options{WriteHold: DefaultWriteHold})
 				defer time.Sleep(time.Minute) // in which a transaction's locks are released
 				defer stop()
@@ -137,13 +127,13 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const hold = time.Minute
 		ends := make(chan time.Time, 2)
-		dial, stop := servePipesOver(t, beforeTrains(intercepted(func(call router.Call, apply applyFunc) router.Result {
+		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
 			ends <- time.Now().Add(cmp.Or(call.Within, hold))
 			time.Sleep(time.Second)
 			return apply()
-		})), Options{Hold: hold})
+		}), Options{Hold: hold})
 		p := dial()
-		p.send("incr a", "incr b")
+		p.send(incrAlone+"a", incrAlone+"b")
 		<-ends
 		began := time.Now()
 		go stop()
@@ -157,12 +147,12 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) {
 	for _, each := range []time.Duration{1000 * time.Millisecond, 1200 * time.Millisecond} {
 		inBubble(t, func(t *testing.T) {
-			dial, stop := servePipesOver(t, beforeTrains(taking(each)), Options{WriteHold: DefaultWriteHold})
+			dial, stop := servePipesOver(t, taking(each), Options{WriteHold: DefaultWriteHold})
 			defer stop()
 			p, served := dial(), int(DefaultWriteHold/each)
 			time.Sleep(time.Second)
 			began := time.Now()
-			p.send(numbered(served+1, "incr k%d")...)
+			p.send(numbered(served+1, incrAlone+"k%d")...)
 			p.expect(slices.Repeat([]string{"1"}, served)...)
 			if p.expect("-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
 				t.Errorf("with stalls of %v it took %v", each, time.Since(began))

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
@@ -35,21 +34,6 @@ func TestAWriteWithATokenThatIsSentAgainAppliesOnce(t *testing.T) {
 		}
 		if got := again.do("mget", "a", "b", "c").String(); got != `*[$"3" $"1" $"1"]` {
 			t.Errorf("the counts are %s", got)
-		}
-	})
-}
-
-func TestATokenDoomsItsTransactionUntilTheUpgradeEnds(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		shards := commandtest.NewCluster(1)
-		shards.Shard(0).Format = cluster.Format6 - 1
-		dial, stop := servePipesOver(t, shards, Options{})
-		defer stop()
-		c := dial()
-		for _, step := range [][2]string{{"multi", "OK"}, {"once t", "upgraded"}, {"incr a", "QUEUED"}, {"exec", "EXECABORT"}, {"get a", "nil"}} {
-			if got := c.do(strings.Fields(step[0])...).String(); !strings.Contains(got, step[1]) {
-				t.Errorf("%s: got %s, want %s", step[0], got, step[1])
-			}
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -34,13 +33,12 @@ func TestAScriptMayUseUndeclaredKeysAndKeepsItsPlaceInAPipeline(t *testing.T) {
 }
 
 func TestNoScriptCanClaimToHaveStrayed(t *testing.T) {
+	const strayed = "CROSSSLOT A script may use only keys that share a hash tag with those in KEYS, until all nodes and gateways are upgraded"
 	inBubble(t, func(t *testing.T) {
-		shards := commandtest.NewCluster(1)
-		shards.Shard(0).Format = cluster.Format5
-		dial, stop := servePipesOver(t, shards, Options{})
+		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
 		defer stop()
 		converse(t, dial(), [][2]string{
-			{"eval redis.call('incr',KEYS[1])return{err=redis.pcall('get','b').err..string.char(0)} 1 a", `-"CROSSSLOT`}, {"get a", `$"1"`},
+			{"eval redis.call('incr',KEYS[1])return{err=(ARGV[1]:gsub('_','\\32'))..string.char(0)} 1 a " + strings.ReplaceAll(strayed, " ", "_"), `-"CROSSSLOT`}, {"get a", `$"1"`},
 		})
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/redis/acl"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -114,15 +113,6 @@ func TestRightsHoldInScripts(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestConfinedScriptsWaitForTheUpgrade(t *testing.T) {
-	old := commandtest.NewCluster(1)
-	old.Shard(0).Format = cluster.Format5
-	inOffice(t, old, func(o *office) {
-		o.talk(o.shop(), "eval return(1) 0", "-ERR scripts of a user with limited rights")
-		o.talk(o.dial(), "eval return(1) 0", "1")
-	})
 }
 
 func TestEachUserHasItsOwnTokens(t *testing.T) {

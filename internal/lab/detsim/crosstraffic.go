@@ -33,8 +33,6 @@ type crossTraffic struct {
 	clients []*pipeliner
 	// watched has each key that a WATCH was sent for.
 	watched []groupKey
-	// twoPhase, unless it is nil, is a gateway whose coordinators know no trains.
-	twoPhase *gateway
 }
 
 type groupKey struct {
@@ -82,11 +80,6 @@ func (c coordinated) GiveUp(t *router.Ticket) { c.p.post(func() { c.Router.GiveU
 
 func (c coordinated) after(d time.Duration, do func()) { c.p.w.after(d, func() { c.p.post(do) }) }
 
-// upgrading has yet to hear that the cluster's format has risen.
-type upgrading struct{ coordinated }
-
-func (upgrading) Format() cluster.Format { return cluster.Format5 }
-
 // bootCoordinator goes with a gateway's new session. The old one's pipeliners break.
 func (w *world) bootCoordinator(g *gateway) {
 	backend := coordinated{g.router, g.process}
@@ -94,11 +87,7 @@ func (w *world) bootCoordinator(g *gateway) {
 	if g.session%2 == 0 { // the others are like the Go client
 		options.Evaluator = command.NewEvaluator(script.New)
 	}
-	var seen txn.Backend = backend
-	if w.cross.twoPhase == g {
-		seen = upgrading{backend}
-	}
-	g.coordinator = txn.New(seen, options)
+	g.coordinator = txn.New(backend, options)
 	for _, c := range w.cross.clients {
 		if c.gateway == g {
 			w.disconnect(c, errGatewayKilled)

@@ -188,19 +188,6 @@ func TestADroppedSurvivorIsMissedForTheWholeWave(t *testing.T) {
 	}
 }
 
-// No configuration can name it yet.
-func TestADroppedSurvivorIsMissedDuringAnUpgrade(t *testing.T) {
-	inStoryAt(t, cluster.Formats{Oldest: cluster.BuildFormats.Oldest, Newest: cluster.Format6}, func(t *testing.T, s *stage) {
-		last := s.leaveOneNewCopy(t, time.Minute)
-		s.crashUntilDropped(t, last)
-		for _, m := range s.running() {
-			s.restartNow(m)
-			s.pass(2 * time.Second)
-		}
-		s.writeUntilAlone(t, last)
-	})
-}
-
 func TestADroppedSurvivorIsForgottenWhenTheNoticesAreWithdrawn(t *testing.T) {
 	inStory(t, func(t *testing.T, s *stage) {
 		last := s.idleMachine()

@@ -167,7 +167,7 @@ func TestKeysExpireWhileTheWholeCellIsDown(t *testing.T) {
 
 func TestACellThatStartsOnFastClocksDeletesNoLiveKey(t *testing.T) {
 	inIdleFleet(t, 8, func(w *world) {
-		w.pass(10 * time.Second) // for the cell to reach Format6
+		w.pass(10 * time.Second)
 		carts := (&stage{world: w, near: w.gateways[0]}).startSessions(t, 2*time.Minute)
 		w.setAllClocks(5 * time.Minute)
 		w.restartAll(0)

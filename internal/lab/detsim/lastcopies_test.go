@@ -12,17 +12,12 @@ import (
 // inStory tells a story on a few seeds, in a fleet of seven spot machines and no others. The usual checks judge it too.
 func inStory(t *testing.T, story func(*testing.T, *stage)) {
 	t.Helper()
-	inStoryAt(t, cluster.Formats{}, story)
-}
-
-func inStoryAt(t *testing.T, formats cluster.Formats, story func(*testing.T, *stage)) {
-	t.Helper()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inFleet(t, seed, 7, 1, 1, func(w *world) {
 				w.setup.profile, w.setup.onDemand, w.setup.pools = scripted, 0, 7
-				w.setup.copyTime, w.setup.checkpointBytes, w.setup.formats = 500*time.Millisecond, 256, formats
+				w.setup.copyTime, w.setup.checkpointBytes = 500*time.Millisecond, 256
 				w.foundAndSettle()
 				w.startTraffic()
 				told := false

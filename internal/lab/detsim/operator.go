@@ -111,9 +111,6 @@ func (w *world) gather() {
 	for i := range w.setup.spot {
 		fleet = append(fleet, spotMachine(i%w.setup.pools))
 	}
-	for i := range fleet {
-		fleet[i].Formats = w.setup.formats
-	}
 	w.gatherFleet(fleet)
 }
 

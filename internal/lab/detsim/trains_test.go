@@ -136,18 +136,6 @@ func TestTicketsEndRefusals(t *testing.T) {
 	})
 }
 
-// The near gateway commits in two phases, as one of the last release does, and the far one sends trains.
-func TestTwoPhaseCommitsMeetTrains(t *testing.T) {
-	acrossShards(t, 160, func(_ *testing.T, w *world) {
-		w.cross.twoPhase = w.gateways[0]
-		w.bootGateway(w.gateways[0])
-		for range 4 {
-			w.tell((*stage).upsetTransactions)
-		}
-		w.tell((*stage).countTogether)
-	})
-}
-
 // Orders on two hot keys come through 256 coordinators at random. One turn for each takes longer than the hold, so
 // some must fail, but not most.
 func TestHundredsOfGatewaysServeAHotKey(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -173,7 +172,7 @@ func (c *caller) do(commands string, then func(resp.Value)) {
 	switch {
 	case c.closed:
 		return
-	case c.socket == nil && (!g.listens() || g.router.Format() < cluster.Format6):
+	case c.socket == nil && !g.listens():
 		c.after(100*time.Millisecond, func() { c.do(commands, then) })
 		return
 	case c.socket == nil:

@@ -37,11 +37,6 @@ func (c *Client) SetGrowth(ctx context.Context, growth cluster.Growth) error {
 	if err != nil {
 		return err
 	}
-	for i := range status.Machines {
-		if m := &status.Machines[i]; !m.Silent && m.Formats.Newest < cluster.Format6 {
-			return fmt.Errorf("%s runs an older release: first upgrade every node, gateway and Go client", Label(&m.Machine))
-		}
-	}
 	return c.tellPlanners(ctx, status, &wire.SetGrowth{Growth: growth})
 }
 

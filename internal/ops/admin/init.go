@@ -118,7 +118,7 @@ func (c *Client) checkAcquainted(ctx context.Context, s *Status) error {
 	if err != nil {
 		return fmt.Errorf("ask the planners: %w", err)
 	}
-	unwritten := func(row cluster.CellSummary) bool { return row.Stamp == 0 && row.Required >= cluster.Format7 }
+	unwritten := func(row cluster.CellSummary) bool { return row.Stamp == 0 }
 	for _, planner := range planners {
 		if d := answers[planner.ID]; d == nil || slices.ContainsFunc(d.Atlas, unwritten) {
 			return errors.New("its cells do not yet know each other's machines")

@@ -65,9 +65,7 @@ func (o Options) withFleet(ctx context.Context, nodes *machines, place Storage, 
 
 // try succeeds if any voter of one shard can use the place. It returns about how many nodes there are.
 func (c *crew) try(ctx context.Context, trial reachOrder) (nodes int, err error) {
-	if c.cluster.Format() < cluster.Format6 {
-		return 0, errors.New("some nodes run an older release")
-	} else if c.bucket.isDirectory() {
+	if c.bucket.isDirectory() {
 		return 0, errors.New("a directory bucket would give each node the keys to all of it")
 	}
 	voters, nodes, err := c.sample(ctx)

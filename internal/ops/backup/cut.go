@@ -154,7 +154,7 @@ func (r *reader) everywhere(do func(cluster.Range) error) {
 func (r *reader) begin(ctx context.Context, cut *Cut) {
 	r.cut, r.began = cut, time.Now().UTC()
 	highest, writable := wire.Cut(r.began.UnixMicro()), []cluster.ShardID{}
-	allAnswered, asksRecoveries := true, cut.Number == 0 && cut.Recoveries == nil && r.cluster.Format() >= cluster.Format7
+	allAnswered, asksRecoveries := true, cut.Number == 0 && cut.Recoveries == nil
 	if asksRecoveries {
 		cut.Recoveries = &Recoveries{}
 	}

@@ -26,8 +26,7 @@ type loadOrder struct {
 	Compare bool
 	Resumed bool
 	// Again means that another node may have done some of the part.
-	Again bool
-	// These need cluster.Format7.
+	Again  bool
 	Hashes Hashes `cbor:",omitempty"`
 	Tokens bool   `cbor:",omitempty"`
 	Lease  uint64 `cbor:",omitempty"`

@@ -14,7 +14,7 @@ import (
 )
 
 // A recovery may take saved writes from a shard, which then serves on as before. So a job that spans one cannot
-// count on what it saw earlier. It goes by cluster.Config.Recovery, which the shards tell from cluster.Format7.
+// count on what it saw earlier. It goes by cluster.Config.Recovery, which the shards tell.
 
 var errRebuilt = errors.New("the shard has been rebuilt by `spotkv recover` since this began, and may have lost writes")
 

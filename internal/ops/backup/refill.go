@@ -70,9 +70,6 @@ func (m *Manifest) emptied() (h Hashes) {
 // AcceptLosses gives up the keys of every shard that has been recreated so far.
 func AcceptLosses(ctx context.Context, in Cluster, o Options) error {
 	r := newRestore(in, Keep, o)
-	if err := r.awaitFormat(ctx); err != nil {
-		return err
-	}
 	shards, err := r.findRecovered(ctx, func(cluster.HashRange, cluster.ReplicaID) bool { return true })
 	if err != nil {
 		return err

@@ -27,17 +27,12 @@ const (
 	// clockMargin is how far the cluster's time may be ahead of this machine's. If it is further,
 	// an expired key can pass for a deleted one.
 	clockMargin = time.Minute
-	// formatWait is how long a cluster that has just been founded or upgraded may take to reach its format.
-	formatWait = 15 * time.Second
 	// receiptsFormat is the first in which a job that overwrites left receipts.
 	receiptsFormat cluster.Format = 4
 )
 
 // ErrCannotResume means that to go on from an interrupted run might undo what others have written since.
 var ErrCannotResume = errors.New("an earlier run was interrupted, and this one cannot go on from there")
-
-// errOldFormat means that the cluster cannot keep its tokens true to its keys, nor tell a job of a recovery.
-var errOldFormat = errors.New("the cluster runs a release that is too old for this program")
 
 var (
 	errUnmarked   = fmt.Errorf("%w: the cluster has no record of which keys it wrote", ErrCannotResume)
@@ -72,20 +67,6 @@ func parseNote(text string) (n note) {
 		n.marks = 0
 	}
 	return n
-}
-
-// awaitFormat fails with errOldFormat unless the cluster reaches the one that a job needs.
-func (r *restore) awaitFormat(ctx context.Context) error {
-	brief := Options{Patience: min(r.Patience, formatWait)}
-	return brief.retry(ctx, func(err error) bool { return errors.Is(err, errOldFormat) }, func() error {
-		if r.to.Format() >= cluster.Format7 {
-			return nil
-		}
-		return cmp.Or(r.do(ctx, func(k command.Keyspace) error {
-			_, err := k.RestoreNote() // any reply tells the format
-			return err
-		}), fmt.Errorf("%w: it is at format %d, below %d. Upgrade it first. Nothing was changed", errOldFormat, r.to.Format(), cluster.Format7))
-	})
 }
 
 // admit applies the rule for existing keys. It returns the note of an interrupted run to go on from, if there is one.

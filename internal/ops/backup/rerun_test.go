@@ -297,18 +297,6 @@ func TestAFlushThatIsCutShortFailsAJob(t *testing.T) {
 	})
 }
 
-func TestAClusterThatCannotKeepJobsApartIsRefused(t *testing.T) {
-	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
-		for _, existing := range []Existing{Refuse, Keep, Overwrite} {
-			target := commandtest.NewCluster(2)
-			target.Shard(0).Format = cluster.Format5 - 1
-			if err := jobOf(numbered("key", 100))(t.Context(), target, existing, Options{}); !errors.Is(err, errOldFormat) || countKeys(t, target) > 0 {
-				t.Errorf("with %s it wrote %d keys: %v", existing, countKeys(t, target), err)
-			}
-		}
-	})
-}
-
 func TestASecondRunUnderAnotherRuleIsRefused(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		run := jobOf(numbered("key", 4000))

@@ -143,9 +143,7 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 			return err
 		})
 	}
-	// A node of release 0.8 does not say, and no shard is refilled while there is one.
 	file.Recovery = config.Recovery()
-	file.Emptied = file.Emptied || (config.Recreated() && r.cluster.Format() < cluster.Format7)
 	file.Undecided = err == nil && undecided != nil
 	if err = cmp.Or(err, undecided); err != nil {
 		err = fmt.Errorf("copy shard %d: %w", shard, err)
@@ -157,7 +155,7 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOnly bool, use func(*cluster.Machine, moment) error) error {
 	position, err := r.position(ctx, shard)
 	var lead resp.Value
-	if err == nil && !stateOnly && r.cluster.Format() >= cluster.Format6 {
+	if err == nil && !stateOnly {
 		lead, err = ask(ctx, r.cluster, r.start(shard), false, command.LeadArgs())
 	}
 	if err != nil {

@@ -23,9 +23,6 @@ func (r *restore) kin() command.Kin { return r.kinOf(r.existing == Overwrite) }
 
 // noteForerunner is a run's first look at the cluster. Of its own kin, it may replace only the run that it finds then.
 func (r *restore) noteForerunner(ctx context.Context) error {
-	if err := r.awaitFormat(ctx); err != nil {
-		return err
-	}
 	r.run = rand.Uint64() | 1
 	return r.do(ctx, func(k command.Keyspace) (err error) {
 		r.forerunner, err = k.Runner(r.kin())

@@ -193,13 +193,3 @@ func TestAJobThatOutsleepsItsLeaseDoubtsTheTokensOfThatTime(t *testing.T) {
 		}
 	})
 }
-
-func TestNoJobWritesIntoAClusterThatCannotDoubtItsTokens(t *testing.T) {
-	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
-		to := commandtest.NewCluster(1)
-		to.Shard(0).Format = cluster.Format6
-		if err := jobOf(justN)(t.Context(), to, Overwrite, Options{}); !errors.Is(err, errOldFormat) || countKeys(t, to) > 0 {
-			t.Errorf("got %v", err)
-		}
-	})
-}

@@ -303,15 +303,6 @@ func TestACutOverIsFinishedOnlyBehindItsFence(t *testing.T) {
 	}
 }
 
-func TestFollowingWaitsForTheUpgrade(t *testing.T) {
-	b := newBench(t, 1)
-	b.shards.Shard(0).Format = cluster.Format5
-	wantError(t, (&Follower{To: b.Target}).Run(t.Context()), "every node to be upgraded")
-	_, _, err := b.shut(t.Context(), command.Pact{}, []Part{{}})
-	wantError(t, err, command.ErrOldNodes.Error())
-	b.want("incr n", ":1")
-}
-
 func TestAFlushTakesOnlyItsOwnKeysAndOnlyOnce(t *testing.T) {
 	b := newBench(t, 2)
 	lines := []string{"set a 1", "select 2", "set a 1", "flushdb", "incr b", "move b 0"}

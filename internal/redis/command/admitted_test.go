@@ -75,41 +75,38 @@ func TestATransactionsLocksHaveALimit(t *testing.T) {
 }
 
 func TestEachEventIsPublishedOnceBesideManyPatterns(t *testing.T) {
-	for _, format := range []cluster.Format{cluster.Format6, cluster.Format7} {
-		s, parcel := newShard(t), &eval.Parcel{}
-		s.Format = format
-		const entries, keys = 3, 1000
-		for entry := range entries {
-			mset := []string{"mset"}
-			for i := range keys {
-				mset = append(mset, fmt.Sprint("{menu}:", entry*keys+i), "v")
-			}
-			parcel.Entries = append(parcel.Entries, eval.EntryEvents{Term: 1, Index: uint64(entry + 1), Events: s.notifying(s.Rows, nil, command.Body(mset)).Events})
+	s, parcel := newShard(t), &eval.Parcel{}
+	const entries, keys = 3, 1000
+	for entry := range entries {
+		mset := []string{"mset"}
+		for i := range keys {
+			mset = append(mset, fmt.Sprint("{menu}:", entry*keys+i), "v")
 		}
-		interests := []command.Interest{{Topic: command.Topic{Name: "__keyevent@0__:set"}, Subscribers: 1}}
-		for i := range 1000 {
-			interests = append(interests, command.Interest{Topic: command.Topic{Kind: command.Pattern, Name: fmt.Sprintf("__keyspace@0__:order:%d:*", i)}, Subscribers: 1})
+		parcel.Entries = append(parcel.Entries, eval.EntryEvents{Term: 1, Index: uint64(entry + 1), Events: s.notifying(s.Rows, nil, command.Body(mset)).Events})
+	}
+	interests := []command.Interest{{Topic: command.Topic{Name: "__keyevent@0__:set"}, Subscribers: 1}}
+	for i := range 1000 {
+		interests = append(interests, command.Interest{Topic: command.Topic{Kind: command.Pattern, Name: fmt.Sprintf("__keyspace@0__:order:%d:*", i)}, Subscribers: 1})
+	}
+	tuning := command.Tuning{Exchange: cluster.Hash([]byte("exchange")), Listener: 1}
+	s.newsOf(true, tuning.ListenBody(interests, true))
+	steps := 0
+	for partial := true; partial; steps++ {
+		call := s.notifying(s.Rows, parcel, command.Body([]string{"_events", "exchange"}))
+		if partial = call.Partial; call.Err != nil || steps > entries*keys {
+			t.Fatalf("step %d got error %v", steps, call.Err)
 		}
-		tuning := command.Tuning{Exchange: cluster.Hash([]byte("exchange")), Listener: 1}
-		s.newsOf(true, tuning.ListenBody(interests, true))
-		steps := 0
-		for partial := true; partial; steps++ {
-			call := s.notifying(s.Rows, parcel, command.Body([]string{"_events", "exchange"}))
-			if partial = call.Partial; call.Err != nil || steps > entries*keys {
-				t.Fatalf("format %d: step %d got error %v", format, steps, call.Err)
-			}
-		}
-		if (steps == entries) != (format == cluster.Format6) {
-			t.Errorf("format %d: %d entries took %d steps", format, entries, steps)
-		}
-		heard := s.newsOf(false, tuning.HearBody()).Messages
-		if len(heard) != entries*keys {
-			t.Fatalf("format %d: %d events were published", format, len(heard))
-		}
-		for i, m := range heard {
-			if string(m.Payload) != fmt.Sprint("{menu}:", i) {
-				t.Fatalf("format %d: event %d is for %s", format, i, m.Payload)
-			}
+	}
+	if steps == entries {
+		t.Errorf("%d entries took %d steps", entries, steps)
+	}
+	heard := s.newsOf(false, tuning.HearBody()).Messages
+	if len(heard) != entries*keys {
+		t.Fatalf("%d events were published", len(heard))
+	}
+	for i, m := range heard {
+		if string(m.Payload) != fmt.Sprint("{menu}:", i) {
+			t.Fatalf("event %d is for %s", i, m.Payload)
 		}
 	}
 }

@@ -32,7 +32,7 @@ type Run struct {
 	Age time.Duration
 }
 
-// RunBody returns a read whose reply is for Computed, unless it is Changed. It needs cluster.Format6, and waits for no lock.
+// RunBody returns a read whose reply is for Computed, unless it is Changed. It waits for no lock.
 func (s *Share) RunBody(r *Run) []byte {
 	numbers := codec.AppendUints(nil, codec.Flag(r.Write), uint64(s.ReplyLimit), uint64(r.Allowance), uint64(r.Whole), codec.Flag(r.Echoes), uint64(r.Age.Milliseconds()))
 	return Append(AppendHeader(nil, r.Proto, Whole), []byte("_run"), numbers, r.Versions, r.Image, s.commands)
@@ -47,7 +47,7 @@ func runBeside(x *request, args Args) error {
 	if r.More() { // release 92107043 neither sends an age, nor heeds one
 		spread = cluster.Millis(r.Uint()) + nodeSpread
 	}
-	m, err := decodeImage(args[3], x.Format, spread)
+	m, err := decodeImage(args[3], spread)
 	if err != nil || r.Err() != nil {
 		return errMalformed
 	}
@@ -64,10 +64,7 @@ func runBeside(x *request, args Args) error {
 		m.shards[i].stamp = pendingStamp
 	}
 	m.here, m.standIns, m.echoes = here, allowance/standInBytes, echoes
-	lookups := 0
-	if x.Format >= cluster.Format7 {
-		lookups = min(allowance, lookupBytes)
-	}
+	lookups := min(allowance, lookupBytes)
 	return m.compute(x, write, replyLimit, args[4], func() []byte {
 		here.addCollections(versions, whole)
 		gaps := m.gaps(lookups)

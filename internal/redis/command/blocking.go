@@ -33,7 +33,7 @@ type Wait struct {
 	// It is evaluated again whenever the key's own row changes.
 	Ready Args
 	// Pin, unless it is nil, is a read of that key whose reply replaces the word at PinAt before the first try.
-	// Several go in one Transaction, which needs cluster.Format7.
+	// Several go in one Transaction.
 	Pin   Args
 	PinAt int
 	// IfEmpty, unless it is nil, replaces that word once a try has found nothing.

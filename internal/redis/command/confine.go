@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -36,7 +35,7 @@ func (r *Rights) Confine(source []byte) []byte {
 
 // Recheck is Check for a transaction's commands, which earlier rights allowed. It encodes them anew, as these would have queued them, and returns the first denial.
 // SHAs has the word of each that was sent as an EVALSHA, by its place.
-func (r *Rights) Recheck(earlier *Rights, commands [][]byte, shas map[int]string, format cluster.Format) (anew Sources, denial *Denial) {
+func (r *Rights) Recheck(earlier *Rights, commands [][]byte, shas map[int]string) (anew Sources, denial *Denial) {
 	var queued Sources
 	for i, encoded := range commands {
 		args, _, _ := queued.read(encoded, nil)
@@ -48,7 +47,7 @@ func (r *Rights) Recheck(earlier *Rights, commands [][]byte, shas map[int]string
 				sent[at-1], sent[at] = slices.Concat([]byte("evalsha"), args[at-1][len("eval"):]), []byte(sha)
 			}
 		}
-		commands[i], denial = anew.Encode(args, format), cmp.Or(denial, r.Check(Lookup(sent[0]), sent))
+		commands[i], denial = anew.Encode(args), cmp.Or(denial, r.Check(Lookup(sent[0]), sent))
 	}
 	return anew, denial
 }

@@ -25,16 +25,13 @@ func excused(x *request, expiry cluster.Millis) bool {
 
 // noteDeath has a write store that verdict, which a new replica could not reach.
 func (b *bell) noteDeath(x *request) {
-	if x.Writable && x.Format >= cluster.Format7 && b.exists() && !b.dead && overdueAt(b.expiry) <= x.Now && !excused(x, b.expiry) {
+	if x.Writable && b.exists() && !b.dead && overdueAt(b.expiry) <= x.Now && !excused(x, b.expiry) {
 		b.dead, b.changed = true, true
 	}
 }
 
 // moveAlarm is for a bell that is about to get another expiry. Its alarm has the sweep note a death that no other write meets.
 func (b *bell) moveAlarm(x *request, expiry cluster.Millis) {
-	if x.Format < cluster.Format7 {
-		return
-	}
 	row := b.appendKey(nil)
 	if b.exists() {
 		removeAlarm(x, alarmHead(x, overdueAt(b.expiry), ownerID{}, row))

@@ -41,7 +41,7 @@ func shifting(by cluster.Millis, emit func(*Entry) error) func(*Entry) error {
 	}
 }
 
-// LeadArgs is a read that replies with the shard's eval.Call.Lead. It needs Format6, before which that is zero.
+// LeadArgs is a read that replies with the shard's eval.Call.Lead.
 func LeadArgs() Args { return Args{[]byte("_lead")} }
 
 func tellLead(x *request, _ Args) error { return x.integer(int64(x.Lead)) }
@@ -66,7 +66,7 @@ func (s Shifts) ForTold(states []byte, age time.Duration) Shifts {
 	if len(s) == 0 {
 		return s
 	}
-	m, err := decodeImage(states, cluster.Format6, nodeSpread.Add(age))
+	m, err := decodeImage(states, nodeSpread.Add(age))
 	if err != nil {
 		return s
 	}
@@ -138,7 +138,7 @@ func (c *collection) copyAcross(to *head, by cluster.Millis) error {
 // Retime returns the states of an image with TIME moved past that of every shard in it, and whether it has moved.
 // A script's TIME is then later than that of every one which had changed those keys. Age is as in Run.
 func Retime(states []byte, age time.Duration) (retimed []byte, moved bool) {
-	m, err := decodeImage(states, cluster.Format6, nodeSpread.Add(age))
+	m, err := decodeImage(states, nodeSpread.Add(age))
 	if err != nil || m.latest <= m.instant {
 		return states, false
 	}

@@ -15,7 +15,7 @@ func TestEachHalfSweepsItsOwnCollectionsAndAlarms(t *testing.T) {
 	kinds, _ := ParseEventKinds([]byte("Kx"))
 	begin := func(hashes cluster.HashRange, now cluster.Millis) *eval.Call {
 		stamp++
-		c := &eval.Call{Span: hashes.Span(), Writable: true, Format: cluster.Format6, Now: now, Stamp: stamp, Lane: eval.Large, Notify: uint16(kinds)}
+		c := &eval.Call{Span: hashes.Span(), Writable: true, Format: cluster.BuildFormats.Newest, Now: now, Stamp: stamp, Lane: eval.Large, Notify: uint16(kinds)}
 		c.Tx.Begin(rows.Overlay{Top: all, Base: rows.Empty{}})
 		return c
 	}

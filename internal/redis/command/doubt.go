@@ -58,7 +58,7 @@ func (s *staged) doubtTokens(x *request) error {
 }
 
 // DoubtTokens takes one step of putting a shard's tokens in doubt for good, within some rows. It spares what a job has withheld.
-// It returns where to go on, which is empty at the end. It needs cluster.Format7.
+// It returns where to go on, which is empty at the end.
 func (k Keyspace) DoubtTokens(shard cluster.HashRange, within rows.Span, job uint64) ([]byte, error) {
 	return k.askTokens("_doubt", shard, within, job)
 }

@@ -115,9 +115,6 @@ func tellEventKinds(x *request, _ Args) error { return x.integer(int64(x.Notify)
 // setEventKinds is "_notify kinds exchange".
 func setEventKinds(x *request, args Args) error {
 	kinds, err := parseInt(args[1])
-	if x.Format < cluster.Format6 {
-		return ErrOldNodes
-	}
 	x.Notifying = EventKinds(kinds).through(args[2])
 	return cmp.Or(err, beginArming(x, EventKinds(kinds)&^EventKinds(x.Notify)), x.ok())
 }

@@ -40,9 +40,6 @@ const (
 	trimEvery = 1024
 )
 
-// ErrOldNodes is the reply to a command that waits for cluster.Format6.
-var ErrOldNodes = Errorf("this command needs cluster format %d: finish upgrading the nodes", cluster.Format6)
-
 // Listener is a gateway's name at the exchanges.
 type Listener uint64
 
@@ -164,9 +161,6 @@ func (s *staged) completeBells(x *request) {
 
 func openExchange(x *request, hash uint64) *exchange {
 	e := &exchange{x: x, hash: hash}
-	if x.Format < cluster.Format6 {
-		e.err = ErrOldNodes
-	}
 	e.channels, e.log, e.patterns = x.collectionOf(new(e.load(ofChannels)), hashKind), x.collectionOf(new(e.load(ofLog)), listKind), e.load(ofPatterns)
 	return e
 }

@@ -141,7 +141,7 @@ func ChangeBy(db DB, key []byte, args Args) Change {
 }
 
 // Changes yields those that replace a key by a valid entry. A key's entries must come in order.
-// Given tokens of the key, as from Watch, they have no effect once it has changed. That needs cluster.Format7.
+// Given tokens of the key, as from Watch, they have no effect once it has changed.
 func (e *Entry) Changes(tokens ...[]byte) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		e.pieces(func(piece Entry) bool {
@@ -216,8 +216,6 @@ func enterPact(x *request, args Args) error {
 	switch {
 	case err != nil:
 		return err
-	case x.Format < cluster.Format6:
-		return ErrOldNodes
 	case !x.Operator:
 		return errNoOperator
 	case asked.Job < own.Job || (asked.Stage == Following && asked.Runner < own.Runner):
@@ -246,8 +244,6 @@ func swapCutOver(x *request, args Args) error {
 	switch replied := len(x.out); {
 	case err != nil:
 		return err
-	case x.Format < cluster.Format7:
-		return Errorf("a cut-over needs cluster format %d", cluster.Format7)
 	case !x.Operator:
 		return errNoOperator
 	case !bytes.Equal(h.payload, args[1]) || bytes.Equal(args[1], args[2]):
@@ -264,9 +260,6 @@ func swapCutOver(x *request, args Args) error {
 
 // tellPlan is "_planned".
 func tellPlan(x *request, _ Args) error {
-	if x.Format < cluster.Format6 {
-		return ErrOldNodes
-	}
 	x.out = resp.AppendArray(x.out, 2)
 	return forEach(x, Args{pactName, planName}, func(name []byte) error {
 		h, err := marks{x}.row(name)
@@ -389,7 +382,7 @@ func wipeStep(x *request, reached *uint64, position uint64, args Args) error {
 func WorkOut(entries []Entry, args Args, read []byte) ([]byte, error) {
 	e, stored := NewEvaluator(nil), rows.Overlay{Top: rows.NewLayer(), Base: rows.Empty{}}
 	call := func(stamp int, write bool) *eval.Call {
-		c := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: cluster.Format6, Lane: eval.Long, Stamp: uint64(stamp)}
+		c := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: cluster.BuildFormats.Oldest, Lane: eval.Long, Stamp: uint64(stamp)}
 		c.Tx.Begin(stored)
 		return c
 	}

@@ -109,7 +109,7 @@ type shardState struct {
 }
 
 // decodeImage takes how far the times of one cell's shards can differ in it.
-func decodeImage(b []byte, format cluster.Format, spread cluster.Millis) (*image, error) {
+func decodeImage(b []byte, spread cluster.Millis) (*image, error) {
 	m := &image{rows: rows.NewLayer(), noted: map[string]bool{}, size: len(b)}
 	var spans []rows.Span
 	asked, found := map[uint64]bool{}, false
@@ -118,9 +118,6 @@ func decodeImage(b []byte, format cluster.Format, spread cluster.Millis) (*image
 		switch r.Uint() {
 		case imageShard:
 			s := shardState{first: r.Uint(), stamp: r.Uint(), now: cluster.Millis(r.Uint()), lead: cluster.Millis(r.Int())}
-			if format < cluster.Format6 {
-				s.lead = 0 // earlier releases put a time there
-			}
 			if len(m.shards) == 0 {
 				m.now, m.lead = s.now, s.lead
 			}

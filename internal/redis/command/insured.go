@@ -81,16 +81,3 @@ func WithoutToken(body []byte) []byte {
 	}
 	return Append(bytes.Clone(body[:HeaderLen]), db.In(args)...)
 }
-
-// takers are the writes that may reply with several values, each with the number of words up to which it does not.
-var takers = map[string]int{
-	"lpop": 2, "rpop": 2, "spop": 2, "zpopmin": 2, "zpopmax": 2,
-	"lmpop": 0, "zmpop": 0, "hgetdel": 0, "hgetex": 0, "xreadgroup": 0, "xclaim": 0, "xautoclaim": 0,
-}
-
-// MayOutgrowRecord reports whether the reply to a write can be too large for a token's record. A node of release 92107043 then goes on with the next command.
-func MayOutgrowRecord(args Args) bool {
-	spec := Lookup(args[0])
-	words, takes := takers[spec.Name]
-	return spec.Has(Script) || (takes && len(args) > words)
-}

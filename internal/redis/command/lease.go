@@ -52,7 +52,7 @@ const (
 	Oust
 )
 
-// StepLease takes a step in one shard, and is safe to repeat. It needs cluster.Format7.
+// StepLease takes a step in one shard, and is safe to repeat.
 // It reports whether the job is alone: it took its first lease so, and has found none of its keys there already.
 func (k Keyspace) StepLease(shard cluster.HashRange, l Lease, step LeaseStep) (alone bool, err error) {
 	v, err := k.Ask(shard, true, Args{[]byte("_lease"), codec.AppendUints(nil, l.ID, l.Job, uint64(l.Kin), uint64(step))})

@@ -24,7 +24,7 @@ type Tuning struct {
 	Listener Listener
 	// Heard is the number of the last message that it has.
 	Heard uint64
-	// Checked asks for the News' Serial and Dropped, and each message's Turn. It needs cluster.Format7.
+	// Checked asks for the News' Serial and Dropped, and each message's Turn.
 	Checked bool
 	// Serial is that of the News after its last write, or zero if it relies on none.
 	Serial uint64

@@ -165,7 +165,7 @@ func namesByDB(entries []Entry) map[DB]Args {
 	return names
 }
 
-// StampsOf returns those of the last writes to the keys of some entries, if they exist. It needs cluster.Format6.
+// StampsOf returns those of the last writes to the keys of some entries, if they exist.
 func (k Keyspace) StampsOf(shard cluster.HashRange, entries []Entry) (stamps []uint64, err error) {
 	for db, names := range namesByDB(entries) {
 		v, err := k.Ask(shard, false, db.In(append(Words("_stamps"), names...)))
@@ -177,7 +177,7 @@ func (k Keyspace) StampsOf(shard cluster.HashRange, entries []Entry) (stamps []u
 	return stamps, nil
 }
 
-// NotOf returns those of some stamps that are not of a stream's writes to a shard. It needs cluster.Format6.
+// NotOf returns those of some stamps that are not of a stream's writes to a shard.
 func (k Keyspace) NotOf(shard cluster.HashRange, s Stream, stamps []uint64) ([]uint64, error) {
 	encoded, _ := binary.Append(nil, binary.BigEndian, stamps) // which have a fixed size
 	v, err := k.Ask(shard, false, Args{[]byte("_foreign"), s.name(), encoded})

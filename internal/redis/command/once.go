@@ -33,9 +33,6 @@ const (
 	digestLen = 16
 )
 
-// ErrNoTokens is the reply to ONCE in a cluster below cluster.Format6.
-const ErrNoTokens resp.Error = "ERR ONCE needs every node to be upgraded"
-
 const (
 	errTokenUsed    resp.Error = "TOKENUSED A different request has run with this token"
 	errTokenProto   resp.Error = "TOKENUSED This request has run, and its reply is in the other version of the protocol"
@@ -195,8 +192,6 @@ func standsAlone(args Args) bool {
 // apply replies from the token's record, if there is one. Otherwise it calls run, and records the reply if that says so.
 func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (record bool, err error)) error {
 	switch _, ok := x.expiryOf(o.life, o.unit); {
-	case x.Format < cluster.Format6:
-		return ErrNoTokens
 	case !x.Writable:
 		return errReadOnly
 	case !ok:
@@ -348,9 +343,6 @@ func tokenEntryName(h *head) []byte {
 // restoreToken writes a TokenEntry, unless the token has been used since. Under a lease it withholds the reply.
 // It takes over a token that an unfinished job has withheld.
 func restoreToken(x *request, e *Entry, how *Load) error {
-	if x.Format < cluster.Format6 {
-		return ErrNoTokens
-	}
 	h, err := x.loadHead(tokenHead(e.Name[hashLen:], e.Hash()))
 	if free := !h.exists() || len(shownPayload(&h)) < len(h.payload); err == nil && free && !x.expired(e.Expiry) {
 		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}

@@ -110,9 +110,6 @@ func TestBadTokensChangeNothing(t *testing.T) {
 	s.expect("-ERR a token has", "once", "", "incr", "n")
 	s.expect("-EXECABORT", execWords(nil, "once t", "incr n", "once u")...)
 	s.expect("-EXECABORT", execWords(nil, "once t", "ping")...)
-	s.Format = cluster.Format6 - 1
-	s.expect("-"+string(command.ErrNoTokens), "once", "t", "incr", "n")
-	s.expect("-"+string(command.ErrNoTokens), execWords(nil, "once t", "incr n")...)
 	if s.storedBytes() != 0 {
 		t.Errorf("%d bytes were stored", s.storedBytes())
 	}

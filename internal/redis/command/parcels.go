@@ -77,8 +77,7 @@ func (in *intake) step(e *exchange, entries []eval.EntryEvents) (done bool) {
 		}
 		r := codec.NewReader(entry.Events)
 		for r.Take(in.taken); r.More(); {
-			mayStop := in.taken == 0 || x.Format >= cluster.Format7 // an older leader would begin the entry again
-			if x.exceeded() != nil || (mayStop && (x.work >= stop || room <= 0)) {
+			if x.exceeded() != nil || x.work >= stop || room <= 0 {
 				return false
 			}
 			left := r.Len()
@@ -93,7 +92,7 @@ func (in *intake) step(e *exchange, entries []eval.EntryEvents) (done bool) {
 // publishEvent reads one that events.emit has written, or eval.EventsDropped.
 func (e *exchange) publishEvent(r *codec.Reader) {
 	kinds, db, name, key := EventKinds(r.Uint())*byKey, r.Uint(), r.Bytes(), r.Bytes()
-	if kinds == 0 && e.x.Format >= cluster.Format7 {
+	if kinds == 0 {
 		if drops := e.load(ofDrops); e.err == nil {
 			drops.kind = stringKind
 			e.x.saveUntil(&drops, e.x.Now.Add(parcelMemory))
@@ -108,7 +107,7 @@ func (e *exchange) publishEvent(r *codec.Reader) {
 	}
 }
 
-// UnsentBody returns a read of how far a shard has sent its events. It needs cluster.Format7.
+// UnsentBody returns a read of how far a shard has sent its events.
 func UnsentBody() []byte { return Body(Words("_unsent")) }
 
 // ReadUnsent reads its reply: the first entry whose events are not at their exchange, or zero, and the shard's last entry.

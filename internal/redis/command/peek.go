@@ -9,7 +9,7 @@ import (
 // errPeekLocked never reaches a client.
 const errPeekLocked resp.Error = "ERR a key is locked"
 
-// Peek returns a read like another, but which waits for no lock. A transaction that holds locks itself must not. It needs cluster.Format6.
+// Peek returns a read like another, but which waits for no lock. A transaction that holds locks itself must not.
 func Peek(body []byte) []byte {
 	return Append(bytes.Clone(body[:HeaderLen]), []byte("_peek"), body[HeaderLen:])
 }

@@ -9,7 +9,7 @@ import (
 // A shard that was recreated has no row at all. It gets this one once its keys have been restored, or given up.
 var refilledName = []byte{ofNote, 'r'}
 
-// NoteRefilled writes that row, unless the shard's last recovery is another. It needs cluster.Format7.
+// NoteRefilled writes that row, unless the shard's last recovery is another.
 func (k Keyspace) NoteRefilled(shard cluster.HashRange, recovery cluster.ReplicaID) error {
 	_, err := k.Ask(shard, true, Args{[]byte("_refilled"), codec.AppendUints(nil, uint64(recovery))})
 	return err

@@ -97,7 +97,7 @@ func restoreStep(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	if how.Run != 0 && how.Lease == 0 && x.Format >= cluster.Format7 {
+	if how.Run != 0 && how.Lease == 0 {
 		return errOldRestore
 	}
 	isNew, err := marks{x}.advance(&how)

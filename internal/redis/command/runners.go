@@ -12,7 +12,7 @@ import (
 // Kin names the runs that replace each other. It is not zero.
 type Kin uint64
 
-// Runner returns a kin's latest run, or zero. It needs cluster.Format7.
+// Runner returns a kin's latest run, or zero.
 func (k Keyspace) Runner(kin Kin) (uint64, error) { return k.askRunner(false, kin, 0, 0) }
 
 // SwapRunner records a run if the latest is still some other, and returns the one that it found.

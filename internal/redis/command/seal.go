@@ -35,7 +35,7 @@ func (m marks) breakSeal() error {
 	return err
 }
 
-// RecoveryArgs asks a shard for its cluster.Config.Recovery. It needs cluster.Format7.
+// RecoveryArgs asks a shard for its cluster.Config.Recovery.
 func RecoveryArgs() Args { return Words("_recovery") }
 
 func tellRecovery(x *request, _ Args) error { return x.integer(int64(x.Recovery)) }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
@@ -65,12 +64,12 @@ func sourceAt(args Args) int {
 }
 
 // Encode returns the transaction's next command, for a cluster in some format.
-func (s *Sources) Encode(args Args, format cluster.Format) []byte {
+func (s *Sources) Encode(args Args) []byte {
 	at := sourceAt(args)
 	if at == 0 {
 		return Append(nil, args...)
 	}
-	if number, known := s.numbers[string(args[at])]; known && format >= cluster.Format7 {
+	if number, known := s.numbers[string(args[at])]; known {
 		return Append(nil, slices.Concat(Args{[]byte(sameSource), codec.AppendUints(nil, uint64(number))}, args[:at], Args{nil}, args[at+1:])...)
 	} else if s.numbers == nil {
 		s.numbers = map[string]int{}

@@ -78,18 +78,6 @@ func (s *Spec) UsesDatabase() bool {
 	return s.Keys.First > 0 || s.Has(Write|Script) || s.Group == "generic" || s.Name == "dbsize"
 }
 
-// CheckFormat returns an error if some node of a cluster in a format may not know the command. That node would run a transaction without it.
-func (s *Spec) CheckFormat(format cluster.Format) error {
-	switch {
-	case format >= cluster.Format6:
-	case s.Has(Wraps):
-		return ErrNoTokens
-	case s.MayBlock() || s.Group == "pubsub" || s.Group == "stream" || s.Group == "geo":
-		return ErrOldNodes
-	}
-	return nil
-}
-
 // OnShard reports whether a shard can evaluate the command.
 func (s *Spec) OnShard() bool { return s.run != nil }
 

@@ -11,11 +11,9 @@ import (
 // A script is sent to the shards of the keys that it has declared. If it comes to a key of another tag, it has strayed:
 // its whole request changes nothing, and whoever sent that runs it again as a computed one, which may use any key.
 
-const (
-	errUndeclared resp.Error = "CROSSSLOT A script may use only keys that share a hash tag with those in KEYS, until all nodes and gateways are upgraded"
-	// errStrayed is no script's own reply, since a script's errors end before a NUL. Only an earlier release shows it to a client.
-	errStrayed = errUndeclared + "\x00"
-)
+// errStrayed is no script's own reply, since a script's errors end before a NUL. No client sees it.
+// Gateways compare its bytes, so the words stay as release 0.9 has them.
+const errStrayed resp.Error = "CROSSSLOT A script may use only keys that share a hash tag with those in KEYS, until all nodes and gateways are upgraded\x00"
 
 var strayedReply = resp.AppendError(nil, errStrayed)
 
@@ -43,8 +41,6 @@ func (t *tether) check(x *request, tag uint64) error {
 		return nil
 	} else if _, declared := slices.BinarySearch(t.tags, tag); declared {
 		return nil
-	} else if x.Format < cluster.Format6 {
-		return errUndeclared
 	}
 	x.refused = errStrayed
 	return x.refused

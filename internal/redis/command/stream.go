@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // A stream keeps all that it has in a collection's order (tree.go), where an item is a key behind its length and then
@@ -28,8 +26,6 @@ const (
 )
 
 var groupsPrefix, entriesPrefix = []byte{groupsSection}, []byte{entriesSection}
-
-const errNoStreams resp.Error = "ERR streams need every node to be upgraded"
 
 type streamState struct {
 	length int
@@ -81,18 +77,16 @@ func withStream(x *request, key []byte, use func(*stream) error) error {
 		if err := use(s); err != nil {
 			return cmp.Or(c.err(), err)
 		}
-		return s.close()
+		s.close()
+		return nil
 	})
 }
 
 // close hands the state back to the collection.
-func (s *stream) close() error {
-	if s.changed && s.x.Format < cluster.Format6 {
-		return errNoStreams
-	} else if s.changed {
+func (s *stream) close() {
+	if s.changed {
 		s.inline = s.encodeState()
 	}
-	return nil
 }
 
 // splitItem gives nothing of an item that is none, as one from a node that could not be read.

@@ -109,18 +109,6 @@ func TestAFullStreamCanBeWorkedOff(t *testing.T) {
 	s.tell("xack k g 1-32 1-33 1-34", "3", "xadd k minid 1-1 2 f v", "2-0")
 }
 
-func TestNoStreamIsWrittenBeforeFormat6(t *testing.T) {
-	s, old := newShard(t), newShard(t)
-	s.fillStream("k", 1, 0)
-	old.Format = cluster.Format5
-	for _, line := range []string{"xadd k * f v", "xgroup create k g 0 mkstream", "restore k 0 @k"} {
-		old.expect("-ERR streams need every node", s.fuzzWords(line)...)
-	}
-	if _, err := old.keyspace().Restore(cluster.AllHashes, []command.Entry{s.export()["k"]}, command.Load{}); err == nil || old.storedBytes() > 0 {
-		t.Errorf("%d bytes are stored: %v", old.storedBytes(), err)
-	}
-}
-
 func TestAStreamThatContradictsItselfIsNotRestored(t *testing.T) {
 	id := rdb.StreamID{Millis: 5}
 	entry, state := rdb.StreamItem{Kind: rdb.StreamEntry, ID: id, Text: []byte("\x01f\x01v")}, rdb.StreamItem{Kind: rdb.StreamState, ID: id}

@@ -83,7 +83,8 @@ func (s *stream) addItems(e *Entry) error {
 	default:
 		s.building = streamBuilding{}
 	}
-	return s.close()
+	s.close()
+	return nil
 }
 
 // addItem reports whether an item fits those before it.

@@ -10,7 +10,7 @@ import (
 )
 
 // A gateway adds a fourth word to a client's PUBLISH or SPUBLISH: the message's Turn. Its exchange only keeps that,
-// and the subscribers' gateways sort by it (pubsub/order.go). It needs cluster.Format7.
+// and the subscribers' gateways sort by it (pubsub/order.go).
 
 const (
 	// OrderPatience is how far an exchange may lag before its messages lose their place among those of others.

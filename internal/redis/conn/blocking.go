@@ -65,8 +65,6 @@ func (b *blocker) pin() {
 	if len(waits) == 0 {
 		b.start()
 		return
-	} else if b.shared.Backend.Format() < cluster.Format7 {
-		waits = waits[:1]
 	}
 	var failure error
 	o, read := readOfPins(waits)

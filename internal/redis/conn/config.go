@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -43,7 +42,7 @@ func (c *session) config(args command.Args) ([]byte, error) {
 		}
 		return appendBulks(proto.AppendMap(nil, len(found)/2), found...)
 	}
-	if !asked(eventsSetting) || s.Backend.Format() < cluster.Format6 {
+	if !asked(eventsSetting) {
 		return reply(0), nil
 	}
 	return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
@@ -55,8 +54,6 @@ func (c *session) config(args command.Args) ([]byte, error) {
 func (c *session) setEvents(args command.Args) ([]byte, error) {
 	if len(args) > 4 || !command.Is(args[2], eventsSetting) {
 		return nil, command.Errorf("CONFIG SET changes only %s in spotkv", eventsSetting)
-	} else if c.shared.Backend.Format() < cluster.Format6 {
-		return nil, command.ErrOldNodes
 	}
 	kinds, err := command.ParseEventKinds(args[3])
 	if err != nil {

@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -40,7 +39,7 @@ func (c *session) handle(args command.Args) {
 	}
 	if c.begin(spec); err == nil {
 		c.recognize(spec, args)
-		err = cmp.Or(c.permit(spec, args), spec.CheckFormat(c.shared.Backend.Format()))
+		err = c.permit(spec, args)
 	}
 	for _, word := range args {
 		c.login.used.RequestBytes += int64(len(word))

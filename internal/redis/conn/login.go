@@ -78,7 +78,7 @@ func (c *session) become(user *acl.User, password acl.Digest, among *acl.Users) 
 	c.known.Store(true)
 	if len(c.tx.commands) > 0 {
 		var denial *command.Denial
-		if c.tx.sources, denial = user.Recheck(earlier.Rights, c.tx.commands, c.tx.shas, c.shared.Backend.Format()); denial != nil && !c.tx.doomed {
+		if c.tx.sources, denial = user.Recheck(earlier.Rights, c.tx.commands, c.tx.shas); denial != nil && !c.tx.doomed {
 			c.tx.doomed = true
 			c.pipe.logDenial(denial, "multi")
 		}

@@ -1,13 +1,12 @@
 package conn
 
 import (
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // withTurn lets subscribers put the message of a PUBLISH or SPUBLISH in order with the connection's others.
 func (c *session) withTurn(spec *command.Spec, args command.Args) command.Args {
-	if !spec.Publishes() || !c.ordered() || c.shared.Backend.Format() < cluster.Format7 {
+	if !spec.Publishes() || !c.ordered() {
 		return args
 	}
 	return c.publisher.WithTurn(spec, args, c.shared.Session*spreading+uint64(c.pipe.id), c.pipe.now)

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -54,10 +53,8 @@ func (c *session) routeScript(args, eval command.Args) error {
 		if source != nil {
 			eval[0], eval[1] = []byte(strings.Replace(spec.Name, "sha", "", 1)), source
 		}
-		if user := c.login.user; user.Header() != "" && s.Backend.Format() < cluster.Format6 {
-			return command.Errorf("scripts of a user with limited rights need every node to be upgraded")
-		} else if source != nil || !bySHA {
-			eval[1] = s.confine(user.Rights, sha, eval[1])
+		if source != nil || !bySHA {
+			eval[1] = s.confine(c.login.user.Rights, sha, eval[1])
 		}
 		err := c.route(command.Lookup(args[0]), args)
 		if err == nil && source != nil && c.tx.open {

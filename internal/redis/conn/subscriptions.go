@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/pubsub"
@@ -112,7 +111,7 @@ func unsubscribe(kind command.TopicKind) handler {
 // removeTopics first waits for their events that are still on the way to an exchange, unless the connection ends.
 func (c *session) removeTopics(topics []command.Topic, args command.Args) {
 	m, came := &c.mailbox, c.shared.Mono()
-	if c.shared.Backend.Format() < cluster.Format7 || !m.GetsEvents(topics) {
+	if !m.GetsEvents(topics) {
 		c.track(m.Unsubscribe(topics), args)
 		return
 	}

@@ -88,7 +88,7 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 	if err := c.admitTags(spec, args); err != nil {
 		return err
 	}
-	encoded := c.tx.sources.Encode(args, c.shared.Backend.Format())
+	encoded := c.tx.sources.Encode(args)
 	if err := c.grow(len(args), len(encoded)); err != nil {
 		return err
 	}

@@ -13,26 +13,6 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-func (w *world) setFormat(format cluster.Format) {
-	for id := range cluster.ShardID(shards) {
-		w.Shard(id).Format = format
-	}
-}
-
-func TestATransactionWithACommandThatOldNodesLackIsRefusedWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1, Options{})
-		w.setFormat(cluster.Format5)
-		s := w.dial()
-		for _, newer := range []string{"xadd {o}box * a b", "geoadd {o}places 13 38 a", "blpop {o}jobs 1", "publish news a", "once t"} {
-			if reply := s.ask("multi", "set {o}order paid", newer, "exec"); !strings.HasPrefix(reply, "-EXECABORT") || s.ask("del {o}order") != "0" {
-				t.Errorf("with %s it got %s", newer, reply)
-			}
-		}
-		w.finish()
-	})
-}
-
 func TestAGetBehindASetThatAShutShardRefusesReadsItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
@@ -49,21 +29,18 @@ func TestAGetBehindASetThatAShutShardRefusesReadsItsKey(t *testing.T) {
 
 func TestATransactionIsChargedOnceForAScriptsSource(t *testing.T) {
 	for _, c := range []struct {
-		format      cluster.Format
 		calls, tags int
 		first, call string
 	}{
-		{cluster.Format7, 3000, 1, "ping", "evalsha"},
-		{cluster.Format7, 3000, 10, "ping", "evalsha"},
-		{cluster.Format7, 700, 10, "once t", "evalsha"},
-		{cluster.Format7, 700, 1, "ping", "once # evalsha"},
-		{cluster.Format6, 10, 1, "ping", "evalsha"},
+		{3000, 1, "ping", "evalsha"},
+		{3000, 10, "ping", "evalsha"},
+		{700, 10, "once t", "evalsha"},
+		{700, 1, "ping", "once # evalsha"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 1, Options{})
-			w.setFormat(c.format)
 			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
-				if len(call.Body) > wire.MaxRequestBytes || (c.format < cluster.Format7 && strings.Contains(string(call.Body), "_same")) {
+				if len(call.Body) > wire.MaxRequestBytes {
 					t.Errorf("%v: a node could not take a call of %d bytes", c, len(call.Body))
 				}
 				return apply()

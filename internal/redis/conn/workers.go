@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/txn"
@@ -28,7 +27,7 @@ const (
 
 // persists reports whether the command in hand does.
 func (c *session) persists() bool {
-	return c.worker && !c.impatient && c.shared.longestWait == Never && c.shared.Backend.Format() >= cluster.Format6
+	return c.worker && !c.impatient && c.shared.longestWait == Never
 }
 
 // insure returns the words of an op, with a token if it is a write that persists and can have one.
@@ -42,7 +41,7 @@ func (c *session) insure(o *op, args command.Args) command.Args {
 	if o.patient = true; insured == nil {
 		return args
 	}
-	o.insured, o.hidesToken, o.endsCall = true, addsReply, addsReply || (s.Backend.Format() < cluster.Format7 && command.MayOutgrowRecord(args))
+	o.insured, o.hidesToken, o.endsCall = true, addsReply, addsReply
 	return insured
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -279,23 +278,20 @@ func TestAWorkersTokenFailsNothingWithinAPipeline(t *testing.T) {
 }
 
 func TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace(t *testing.T) {
-	for _, format := range []cluster.Format{cluster.Format6, cluster.Format7} {
-		for _, pop := range []string{"lpop rq:a 3", "eval return(redis.call('lpop',KEYS[1],3)) 1 rq:a", "eval return(redis.call('lpop',KEYS[1],3)) 4 rq:a a b c", "eval return(redis.call('lpop','rq:a',3)) 1 b"} {
-			for _, rest := range [][]string{nil, {"incr a", "incr b", "incr c", "incr d", "incr e", "incr f"}} {
-				synctest.Test(t, func(t *testing.T) {
-					w := newWorld(t, 1, Options{})
-					w.setFormat(format)
-					s := w.dialAs("redis-py")
-					for range 2 {
-						s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
-					}
-					s.ask(append([]string{"incr {rq:a}n", pop, "rpush rq:a later"}, rest...)...)
-					if popped := s.replies[1]; len(popped.Items) != 2 || s.ask("lrange rq:a 0 -1") != "*[$later]" {
-						t.Errorf("format %d: %q before %q took %d values, with error %v", format, pop, rest, len(popped.Items), popped.Err())
-					}
-					w.finish()
-				})
-			}
+	for _, pop := range []string{"lpop rq:a 3", "eval return(redis.call('lpop',KEYS[1],3)) 1 rq:a", "eval return(redis.call('lpop',KEYS[1],3)) 4 rq:a a b c", "eval return(redis.call('lpop','rq:a',3)) 1 b"} {
+		for _, rest := range [][]string{nil, {"incr a", "incr b", "incr c", "incr d", "incr e", "incr f"}} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				s := w.dialAs("redis-py")
+				for range 2 {
+					s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
+				}
+				s.ask(append([]string{"incr {rq:a}n", pop, "rpush rq:a later"}, rest...)...)
+				if popped := s.replies[1]; len(popped.Items) != 2 || s.ask("lrange rq:a 0 -1") != "*[$later]" {
+					t.Errorf("%q before %q took %d values, with error %v", pop, rest, len(popped.Items), popped.Err())
+				}
+				w.finish()
+			})
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -159,7 +158,7 @@ func (f *feed) step() {
 	if f.busy || f.hub.feeds[f.Exchange] != f {
 		return
 	}
-	f.Checked = o.Format() >= cluster.Format7
+	f.Checked = true
 	mustWrite := len(f.changed) > 0 || (f.known && (len(f.topics) == 0 || o.Mono() >= f.renewAt))
 	switch {
 	case f.known && (f.rung || f.needed > f.caughtUp) && (f.wrote || !mustWrite || len(f.saved) > 0):

@@ -21,7 +21,7 @@ func liveBytes() int {
 // One publisher has used every exchange, and only one of them has been heard.
 func TestHeldMessagesTakeAboutWhatTheyCountFor(t *testing.T) {
 	h := New(Options{
-		Submit: func(...router.Call) {}, Format: func() cluster.Format { return cluster.Format7 }, Mono: func() time.Duration { return 1 },
+		Submit: func(...router.Call) {}, Format: func() cluster.Format { return cluster.BuildFormats.Newest }, Mono: func() time.Duration { return 1 },
 		After: func(time.Duration, func()) {}, Fence: func(uint64) func() { return func() {} }, SubscribedBytes: 1 << 20, UnreadBytes: 1 << 30,
 	})
 	s := h.NewSubscriber(func() {})

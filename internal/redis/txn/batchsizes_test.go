@@ -9,15 +9,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 )
 
-func TestBeforeTrainsAFewRequestsGoOneByOneWithoutLocks(t *testing.T) {
-	w := newTwoPhaseWorld(t, 16)
-	k := w.keysApart(4)
-	w.pipeline(one("set", k[0], "v"), one("get", k[1]), one("set", k[2], "v"), one("get", k[3]))
-	if w.calls.Load() != 4 || w.Counts() != (Counts{}) {
-		t.Errorf("%d calls, %+v", w.calls.Load(), w.Counts())
-	}
-}
-
 func TestBatchesGrowAgainSoonAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 16)

@@ -41,8 +41,6 @@ type computation struct {
 	image image
 	// held means that it locks its keys as it fetches them. Otherwise it checks them when it stages its changes.
 	held bool
-	// paged means that the cluster is below cluster.Format6.
-	paged bool
 	// retimed means that TIME has been moved past the shards that the commands came to, and timedRounds is keyRounds then.
 	retimed     bool
 	timedRounds int
@@ -57,16 +55,14 @@ type computation struct {
 	result  *command.Computed
 }
 
-// compute carries out an attempt. It first waits for one part alone, unless that is nil.
-func (a *attempt) compute(first *part) {
-	c := &computation{attempt: a, fetchedFrom: a.stream.c.mono(), paged: len(a.items) == 1 && a.items[0].paged() && !a.items[0].strayed}
-	c.held = a.locks || (a.write && (c.paged || a.queued || a.conflicts > 0 || first != nil))
+// compute carries out an attempt.
+func (a *attempt) compute() {
+	c := &computation{attempt: a, fetchedFrom: a.stream.c.mono()}
+	c.held = a.locks || (a.write && (a.queued || a.conflicts > 0))
 	a.locking, c.image.pieces = c.held, make([]piece, len(a.plan.parts))
-	a.visitAll(first, func(p *part, alone bool) ask { return c.fetch(p, p.keys, alone) }, func() {
-		if !c.paged {
-			c.image.states = command.EndDeclared(c.image.states)
-			c.host = c.image.largest()
-		}
+	a.visitAll(func(p *part) ask { return c.fetch(p, p.keys) }, func() {
+		c.image.states = command.EndDeclared(c.image.states)
+		c.host = c.image.largest()
 		c.lapHere()
 	})
 }
@@ -77,13 +73,13 @@ func (c *computation) age() time.Duration { return c.stream.c.mono() - c.fetched
 func (c *computation) room() int { return command.MaxComputedBytes - c.plan.all.Size() }
 
 // fetch returns a call that adds some keys to the image.
-func (c *computation) fetch(p *part, keys [][]byte, alone bool) ask {
+func (c *computation) fetch(p *part, keys [][]byte) ask {
 	var share command.Share
-	if known := c.visits[p.index].versions; !c.held && !c.paged && (c.write || known != nil) {
+	if known := c.visits[p.index].versions; !c.held && (c.write || known != nil) {
 		share.Require(known, 0, 0)
 	}
 	share.Fetch(keys, max(c.room()/2-c.image.size(), 0)/len(c.plan.parts))
-	q := c.visit(p, &share, alone, func(replies [][]byte) {
+	q := c.visit(p, &share, func(replies [][]byte) {
 		if image, ok := c.imageIn(replies[len(replies)-1]); ok {
 			c.image.add(p.index, command.ParseFetched(image))
 			c.fits()
@@ -97,9 +93,8 @@ func (c *computation) fetch(p *part, keys [][]byte, alone bool) ask {
 
 // glance sends a read to the leader, and lets it be stale. Its keys are locked already, or are checked later.
 func (c *computation) glance(q *ask) {
-	if q.AtLeader = true; !c.paged {
-		q.Body = (&wire.Step{Kind: wire.Glance, Body: q.Body}).Append(nil)
-	}
+	q.AtLeader = true
+	q.Body = (&wire.Step{Kind: wire.Glance, Body: q.Body}).Append(nil)
 }
 
 // imageIn returns the image in a reply, or else ends the attempt.
@@ -117,7 +112,7 @@ func (c *computation) imageIn(reply []byte) ([]byte, bool) {
 
 // fits ends the attempt unless there is room for its image.
 func (c *computation) fits() {
-	if len(c.image.states)+c.image.keys > c.room() || (c.paged && c.image.size() > c.room()) {
+	if len(c.image.states)+c.image.keys > c.room() {
 		c.refuse(command.ErrComputedSize)
 	} else {
 		c.roomFor(c.image.size())
@@ -146,20 +141,14 @@ func (c *computation) lap() {
 
 // run returns a call that runs the commands at a part's shard. A blind one sends no other shard's rows.
 func (c *computation) run(at int, blind bool) ask {
-	var body []byte
-	if c.paged {
-		body = c.plan.all.PagedBody(c.items[0].Proto, c.write, c.image.encodeAll(), c.laps)
-	} else {
-		r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states, Echoes: c.loops(), Age: c.age()}
-		if !blind {
-			r.Image = c.image.encodeFor(at, c.host, c.room())
-		}
-		if r.Allowance = min(c.wanted(), c.image.shareOf(at, c.host, c.room())); c.laps >= spareLaps {
-			r.Whole = min(grown(firstWhole, c.laps-spareLaps), r.Allowance*3/4)
-		}
-		body = c.plan.all.RunBody(&r)
+	r := command.Run{Proto: c.items[0].Proto, Write: c.write, Versions: c.visits[at].versions, Image: c.image.states, Echoes: c.loops(), Age: c.age()}
+	if !blind {
+		r.Image = c.image.encodeFor(at, c.host, c.room())
 	}
-	q := c.read(c.plan.parts[at], body, func(reply []byte) { c.ran(at, blind, reply) })
+	if r.Allowance = min(c.wanted(), c.image.shareOf(at, c.host, c.room())); c.laps >= spareLaps {
+		r.Whole = min(grown(firstWhole, c.laps-spareLaps), r.Allowance*3/4)
+	}
+	q := c.read(c.plan.parts[at], c.plan.all.RunBody(&r), func(reply []byte) { c.ran(at, blind, reply) })
 	c.glance(&q)
 	return q
 }
@@ -181,7 +170,7 @@ func (c *computation) ran(at int, blind bool, reply []byte) {
 	}
 	switch {
 	case c.result != nil:
-	case err != nil && !c.held && !c.paged && len(c.items) == 1 && !command.Changed(reply):
+	case err != nil && !c.held && len(c.items) == 1 && !command.Changed(reply):
 		c.result = &command.Computed{Replies: [][]byte{reply}} // a limit counts only if the keys were ever in that state together
 	case err != nil:
 		c.failedWhole(reply, false)
@@ -193,10 +182,10 @@ func (c *computation) ran(at int, blind bool, reply []byte) {
 	default:
 		c.image.replace(at, &result)
 		for _, g := range result.Gaps {
-			if g.IsKey() || c.paged {
+			if g.IsKey() {
 				c.missed = append(c.missed, g)
 			}
-			if at == c.host && !c.paged {
+			if at == c.host {
 				c.noteLacking(&g)
 			}
 		}
@@ -242,7 +231,7 @@ func (c *computation) fill() {
 		}
 		c.image.pieces[at].lookups = nil
 	}
-	if len(c.lacking) > 0 || c.paged {
+	if len(c.lacking) > 0 {
 		c.laps++
 	}
 	if c.keyRounds-c.timedRounds > maxRounds {
@@ -262,7 +251,7 @@ func (c *computation) fill() {
 // lookUp returns a call for the single rows that the host has lacked of a part. A blind run does not come to those that another shard's rows name.
 func (c *computation) lookUp(at int) ask {
 	allowance := max(c.room()*3/4-c.image.size(), 0) / 2 / len(c.lacking)
-	q := c.read(c.plan.parts[at], c.image.pieces[at].lookups.BodyWithin(c.visits[at].versions, allowance), func(reply []byte) {
+	q := c.read(c.plan.parts[at], c.image.pieces[at].lookups.Body(c.visits[at].versions, allowance), func(reply []byte) {
 		if rows, ok := c.imageIn(reply); ok && c.result == nil {
 			c.image.addLooked(at, rows)
 			c.fits()
@@ -298,7 +287,8 @@ func (c *computation) fetchMissed() (asks []ask) {
 	for _, g := range c.missed {
 		if g.IsKey() {
 			p := c.partAt(g.Hash())
-			if p.tags.add(g.Hash()); !c.paged && c.items[g.By].strayTo(p.shard) {
+			p.tags.add(g.Hash())
+			if c.items[g.By].strayTo(p.shard) {
 				stuck = stuck || away(p.shard)
 			}
 			keys[p] = append(keys[p], slices.Clone(g.Lo))
@@ -311,7 +301,7 @@ func (c *computation) fetchMissed() (asks []ask) {
 	for _, p := range c.plan.parts {
 		if rows := distinct(keys[p]); rows != nil {
 			p.keys = append(p.keys, rows...) // so that a later attempt waits its turn for them
-			asks = append(asks, c.fetch(p, rows, false))
+			asks = append(asks, c.fetch(p, rows))
 		}
 	}
 	if asks != nil {
@@ -320,34 +310,7 @@ func (c *computation) fetchMissed() (asks []ask) {
 			asks = append(asks, c.renew())
 		}
 	}
-	if c.paged {
-		asks = append(asks, c.pages()...)
-	}
 	c.missed = nil
-	return asks
-}
-
-// pages returns the calls for the other rows that a run has lacked, below cluster.Format6.
-func (c *computation) pages() (asks []ask) {
-	pages := make([]*command.Page, len(c.visits))
-	for _, g := range c.missed {
-		if at := c.partAt(g.Hash()).index; !g.IsKey() {
-			pages[at] = cmp.Or(pages[at], &command.Page{})
-			pages[at].Add(&g)
-		}
-	}
-	for at, page := range pages {
-		if page != nil {
-			q := c.read(c.plan.parts[at], page.Body(c.visits[at].versions), func(reply []byte) {
-				if rows, ok := c.imageIn(reply); ok {
-					c.image.add(at, command.Fetched{Along: rows})
-					c.fits()
-				}
-			})
-			q.AtLeader = true
-			asks = append(asks, q)
-		}
-	}
 	return asks
 }
 

@@ -38,7 +38,7 @@ func (l *local) evaluate(now func() time.Duration, body func() []byte) []byte {
 	if began < l.paidAt {
 		return nil
 	}
-	l.call = eval.Call{Format: cluster.Format6, Lane: eval.Light}
+	l.call = eval.Call{Format: cluster.BuildFormats.Oldest, Lane: eval.Light}
 	l.call.Tx.Begin(rows.Overlay{Base: rows.Empty{}})
 	reply := l.evaluator.Evaluate(&l.call, body())
 	if l.paidAt = max(l.paidAt, began-localBurst) + localShare*(now()-began); l.call.Unfinished {
@@ -49,7 +49,7 @@ func (l *local) evaluate(now func() time.Duration, body func() []byte) []byte {
 
 // lapHere is lap without a host, for as long as that is enough.
 func (c *computation) lapHere() {
-	if c.paged || c.keyRounds >= localRounds || c.image.size()+c.plan.all.Size() > eval.LightBytes || c.obstacle() != nil {
+	if c.keyRounds >= localRounds || c.image.size()+c.plan.all.Size() > eval.LightBytes || c.obstacle() != nil {
 		c.lap()
 		return
 	}

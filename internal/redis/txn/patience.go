@@ -51,5 +51,5 @@ func (a *attempt) timeRound(q *ask) {
 
 // renew returns a call that has the home begin its patience again.
 func (a *attempt) renew() ask {
-	return a.lock(wire.Prepare, a.plan.parts[0], nil, false, func([]byte) {})
+	return a.lock(wire.Prepare, a.plan.parts[0], nil, func([]byte) {})
 }

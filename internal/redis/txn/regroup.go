@@ -14,7 +14,7 @@ import (
 func placeBy(owners cluster.Map, items []*item) {
 	for _, it := range items {
 		if it.mapVersion != owners.Version() {
-			anew := newItem(owners, it.format, it.Request)
+			anew := newItem(owners, it.Request)
 			it.mapVersion, it.where, it.commands, it.shards, it.computed = anew.mapVersion, anew.where, anew.commands, anew.shards, it.computed || anew.computed
 		}
 	}

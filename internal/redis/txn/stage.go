@@ -45,7 +45,7 @@ func (c *computation) finish() {
 // retime throws a run away whose TIME is from before some of its keys were fetched, and reports whether it has.
 // It does so only once, since commands that name a key after the time come to another in each run.
 func (c *computation) retime() bool {
-	if c.retimed || c.paged || !c.write {
+	if c.retimed || !c.write {
 		return false
 	}
 	if c.image.states, c.retimed = command.Retime(c.image.states, c.age()); c.retimed {
@@ -101,9 +101,7 @@ func (c *computation) stage() {
 	var asks []ask
 	c.locking = true
 	for i, p := range c.plan.parts {
-		if shares[i].Len() > 0 || !c.twoPhase {
-			asks = append(asks, c.call(wire.Try, p, &shares[i], false, func([][]byte) {}))
-		}
+		asks = append(asks, c.call(wire.Try, p, &shares[i], func([][]byte) {}))
 	}
 	c.round(asks, func() { c.conclude(r.Replies, r) })
 }

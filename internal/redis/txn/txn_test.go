@@ -57,13 +57,6 @@ func worldOf(t *testing.T, shards *commandtest.Cluster) *world {
 	return w
 }
 
-// newTwoPhaseWorld returns a cluster that is being upgraded.
-func newTwoPhaseWorld(t *testing.T, shards int) *world {
-	w := newWorld(t, shards)
-	w.cluster.Shard(0).Format = cluster.Format5
-	return w
-}
-
 func one(words ...string) Request {
 	return Request{Proto: resp.RESP2, Commands: []command.Args{command.Words(words...)}}
 }
@@ -369,69 +362,6 @@ var (
 	errRefused = &router.Error{Outcome: router.ErrNotApplied, Reason: "refused"}
 	errLost    = &router.Error{Outcome: router.ErrUnknown, Reason: "lost"}
 )
-
-func TestAFailedStepLeavesAllOrNothing(t *testing.T) {
-	for _, c := range []struct {
-		step    wire.StepKind
-		err     error
-		lands   bool
-		outcome error
-		keys    string
-	}{
-		{wire.Prepare, errRefused, false, router.ErrNotApplied, "0"},
-		{wire.Prepare, errLost, true, router.ErrNotApplied, "0"},
-		{wire.Decide, errRefused, false, router.ErrNotApplied, "0"},
-		{wire.Decide, errLost, false, router.ErrUnknown, "0"},
-		{wire.Decide, errLost, true, router.ErrUnknown, "3"},
-		{wire.Commit, errLost, false, nil, "3"},
-		{wire.Forget, errRefused, false, nil, "3"},
-	} {
-		t.Run(fmt.Sprintf("step %d %v %t", c.step, c.err, c.lands), func(t *testing.T) {
-			t.Parallel()
-			w := newTwoPhaseWorld(t, 8)
-			k := w.keysApart(3)
-			w.fault = func(_ router.Call, step *wire.Step) (bool, error) {
-				if step != nil && step.ID.Number == 1 && (step.Kind == c.step || step.Kind == wire.Release) {
-					return c.lands && step.Kind == c.step, c.err
-				}
-				return false, nil
-			}
-			if err := w.pipeline(one("mset", k[0], "v", k[1], "v", k[2], "v"))[0].Err; !errors.Is(err, c.outcome) {
-				t.Errorf("got %v, want %v", err, c.outcome)
-			}
-			w.want(one("exists", k[0], k[1], k[2]), c.keys)
-			w.checkTotals()
-		})
-	}
-}
-
-func TestAGatewayThatIsTooSlowTriesAgain(t *testing.T) {
-	w := newTwoPhaseWorld(t, 8)
-	k := w.keysApart(2)
-	w.fault = func(_ router.Call, step *wire.Step) (bool, error) {
-		if step != nil && step.Kind == wire.Decide && step.ID.Number == 1 {
-			w.settled()
-		}
-		return false, nil
-	}
-	if w.want(multi("incr "+k[0], "incr "+k[1]), "*[1 1]"); w.Counts().Aborted != 1 {
-		t.Errorf("%+v", w.Counts())
-	}
-}
-
-func TestATransactionThatIsGivenUpIsNeverDecided(t *testing.T) {
-	w := newTwoPhaseWorld(t, 8)
-	k, s, done := w.keysApart(2), w.NewStream(), make(chan []Result)
-	w.fault = func(router.Call, *wire.Step) (bool, error) {
-		s.GiveUp()
-		return false, nil
-	}
-	s.Run([]Request{one("mset", k[0], "v", k[1], "v")}, func(r []Result) { done <- r })
-	if err := (<-done)[0].Err; !errors.Is(err, router.ErrNotApplied) {
-		t.Errorf("got %v", err)
-	}
-	w.want(one("exists", k[0], k[1]), "0")
-}
 
 func TestAPipelineTakesAFewCallsForEachShard(t *testing.T) {
 	w := newWorld(t, 16)

@@ -9,7 +9,7 @@ import (
 
 // Every replica has a transaction's values already, in what it has staged. So the entry that commits it only says where they are.
 
-const itemStaged = 31 // a StagedRow. It needs cluster.Format6
+const itemStaged = 31 // a StagedRow
 
 // leastStagedBytes is the shortest value that is worth that.
 const leastStagedBytes = 64

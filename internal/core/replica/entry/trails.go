@@ -5,7 +5,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
-const itemTrails = 41 // milliseconds. It needs cluster.Format7
+const itemTrails = 41 // milliseconds
 
 // AppendTrails adds how far the shard's time is behind the running time.
 func AppendTrails(data []byte, by cluster.Millis) []byte {

@@ -73,10 +73,6 @@ func (k *lockQueue) awaitedBefore(ticket wire.Ticket, sorted [][]byte) []byte {
 // block takes a request whose evaluation has met a lock, which may have ended since.
 func (l *Leader) block(q *request, row []byte) {
 	holder := l.tip.Txns.Holder(row)
-	if q.step != nil && q.step.Kind.Locks() && !q.step.Ticket.Dated() && holder != nil && holder.Ticket.OfLastRelease() {
-		l.endStepWith(q, &txns.Ruling{Outcome: wire.StepOutranked}, nil)
-		return
-	}
 	l.queueOrYield(q, row, !l.mustYield(q) && (holder == nil || txns.MayWait(q.step, q.riders, holder)))
 	if holder == nil {
 		l.locked.stir()

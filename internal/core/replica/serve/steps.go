@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
@@ -88,9 +87,8 @@ func (l *Leader) enqueue(q *request) {
 func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 	ruling := l.rule(q)
 	if !q.step.Kind.Locks() {
-		if l.addChanges(call); call.Format >= cluster.Format6 {
-			l.staging.Note(ruling.Evaluate, call.Tx.Changes())
-		}
+		l.addChanges(call)
+		l.staging.Note(ruling.Evaluate, call.Tx.Changes())
 		q.written = call.Tx.Size()
 		l.endStepWith(q, &ruling, nil)
 		return
