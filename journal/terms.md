@@ -21,3 +21,29 @@ Their checks are in `test/faults/terms.txt`. They show the term, so they fail, a
 | A parked shard waits after one more fault | The other voter is dead, or cut off | Only for this design. Voters without rows could keep a majority, and [were not built](bugs/parked-then-one-fault.md). No answer is wrong |
 
 A token does not order writes. One that was given up may still land after a later write, once. To settle it, send it again until it is answered, and only then go on.
+
+## Rows of the known issues that became terms after 0.9
+
+The rule was stricter than two pasts that look alike. A row could leave without a fix only if one Valkey that syncs each write does the same under the same fault, or if no copy of the data is left.
+The turn of waiters, `TIME` across cells, the order of two connections' messages and a node cloned with its memory were allowed by choice. A model that had written none of the code tried to refute each row.
+
+| Row | Test | What it showed |
+|---|---|---|
+| The only new copy crashes late | `TestTermARestartBeginsTheOnlyNewCopyAgain` | No machine that stays has a copy. The test now checks that |
+| One bad block in four replicas | `TestTermAHoleInFourReplicasLosesWhatTheFifthMissed` | The fifth never had those writes, and the log is gone |
+| Disks drop synced data | `disks_drop_synced_data` | No disk has the write |
+| A write behind a failed one | `behind_failed_write_as_on_valkey` | Both run it |
+| A script runs after its close | `closed_script_runs_on_valkey` | A paused Valkey took a job 8 s after the close |
+| A pipeline applies twice | `resend_applies_twice_on_valkey` | After a pause of 3.5 s, Valkey's counters stood at 2. But spotkv's pipelines are slower, so they reach a library's 3 s with no fault sooner |
+| Django Channels | `channels_as_on_valkey` | Of 1,800 messages a gateway lost 23, and an equally slow Valkey 14 |
+| A message overtakes `SUBSCRIBE` | `unconfirmed_subscribe_as_on_valkey` | Of 300, gateways missed 190. Valkey missed 299, and 75 with a distant publisher too |
+| Two connections' messages swap | `two_kinds_swap_on_valkey` | Valkey Cluster swapped 558 of 20,000. One Valkey swaps none |
+| The old server takes writes | `old_master_writes_on_valkey` | So does the old master after Valkey's own `FAILOVER`, with a new file or a flag that overrides the saved one |
+| `TIME` goes back | `time_goes_back_on_valkey` | It fell by 119 s |
+
+Two rows were proposed, and refused:
+
+- **phpredis** hides the error of an `EXEC` on Valkey too. But there the transaction has never applied. Under the same stall Valkey answers late and right.
+- **Lifetimes end early** on Valkey when a slow clock is mended. But spotkv's case needs no wrong clock, only machines that stop and start in turn with no time daemon. Valkey is right then.
+
+The expected failure on `TIME` across cells showed its fall in only 4 of 30 runs, and passed in silence otherwise. Its successor asks each cell in turn, and shows it every time.

@@ -39,4 +39,4 @@ Still to do:
 - Pledged entries are in memory. A resumed copy may be stored before they have come again, and then lacks acknowledged writes if the voters go. That needs an argument, a story and a planted bug.
 - It needs the gate of format 7, and a run on real processes.
 
-**Test.** `TestASecondCopyOutlivesAFirstThatDiesLate`, with a planted bug, and `TestOpenBugARestartBeginsTheOnlyNewCopyAgain`. It was not played on real processes.
+**Test.** `TestASecondCopyOutlivesAFirstThatDiesLate`, with a planted bug, and `TestTermARestartBeginsTheOnlyNewCopyAgain`. It was not played on real processes.

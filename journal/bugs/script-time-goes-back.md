@@ -22,4 +22,4 @@ Using that conversion for expiries too would be one rule less, but would end lif
 
 **Cost.** That wait, of up to 10 s.
 
-**Test.** `TestTimeRisesWhenTheDateIsSetBack`; `TestTimeRisesOnAKeyThatNoScriptDeclares`; `test/faults/clocks/script_time_goes_back.py` and `script_time_repeats.py`. `TestTimeRisesAmongScriptsOfCellsWhoseRunningTimesDiffer` failed before the third fix. `TestOpenBugTimeGoesBackWithALargeStepOfTheDate` and `TestOpenBugTimeFallsAmongScriptsOfCellsWhoseDatesDiffer` show what is left.
+**Test.** `TestTimeRisesWhenTheDateIsSetBack`; `TestTimeRisesOnAKeyThatNoScriptDeclares`; `test/faults/clocks/script_time_goes_back.py` and `script_time_repeats.py`. `TestTimeRisesAmongScriptsOfCellsWhoseRunningTimesDiffer` failed before the third fix. `TestTermTimeGoesBackWithALargeStepOfTheDate` and `TestTermTimeFallsAmongScriptsOfCellsWhoseDatesDiffer` show what is left.

@@ -32,4 +32,4 @@ The gateway is not told a client's timeout. Two clients that send the same pipel
 **Cost.** Behind such a failure or stall, a command can have as little as 250 ms. Of two small commands that each take over 1.25 s, pipelined on a quiet connection, the second fails, and so does the third of three that take a second each. A read behind a write is tried for 2.5 s, not 4, which on a busy shared connection is most reads.
 
 **Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends`, `TestAPipelineOfSlowCommandsIsServedWhole`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`, `TestACallWithLittleTimeLeftMayStillWaitForTheWindow`;
-`test/faults/pipelines/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`, `pipeline_meets_two_stalls.py`. `TestOpenBugAPipelineOnASlowConnectionOutlastsItsClient` shows what is left.
+`test/faults/pipelines/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`, `pipeline_meets_two_stalls.py`. `TestTermAPipelineOnASlowConnectionOutlastsItsClient` shows what is left.

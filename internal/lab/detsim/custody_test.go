@@ -248,6 +248,9 @@ func losesItsFirstCopyLate(t *testing.T, strike func(*world, *machine), pools ..
 		strike(w, members[slices.IndexFunc(members, func(m *machine) bool { return m.deadline == 0 && m.image.States[0] == nil })])
 		w.pass(15 * time.Second)
 		lost = w.leader(0) == nil
+		if lost && slices.ContainsFunc(w.running(), func(m *machine) bool { return m.image.States[0] != nil }) {
+			t.Error("the shard is lost, though a machine that stays has a copy")
+		}
 	})
 	return lost
 }
@@ -261,9 +264,9 @@ func TestASecondCopyOutlivesAFirstThatDiesLate(t *testing.T) {
 	}
 }
 
-func TestOpenBugARestartBeginsTheOnlyNewCopyAgain(t *testing.T) {
+func TestTermARestartBeginsTheOnlyNewCopyAgain(t *testing.T) {
 	t.Parallel()
-	if losesItsFirstCopyLate(t, func(w *world, m *machine) { (&stage{world: w}).restartNow(m) }, "one") {
-		t.Skip("expected to fail: the shard is lost (journal/bugs/one-pool-fetches-one-copy.md)")
+	if !losesItsFirstCopyLate(t, func(w *world, m *machine) { (&stage{world: w}).restartNow(m) }, "one") {
+		t.Error("the shard lives, though its only new copy had too little time to begin again")
 	}
 }

@@ -77,9 +77,8 @@ func TestDamagedReplicasKeepTheLogForTheOnlySoundOne(t *testing.T) {
 }
 
 // The fifth is down while the log passes it, and only then do the blocks go bad.
-func TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
+func TestTermAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
 	t.Parallel()
-	healed := false
 	inFleet(t, 1, 5, 1, 1, func(w *world) {
 		w.setup.profile, w.setup.checkpointBytes, w.setup.onDemand = scripted, 256, 0
 		w.foundAndSettle()
@@ -97,11 +96,10 @@ func TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
 			m.image.badBlocks[0], m.drive.found[bad] = bad, true
 		}
 		w.boot(members[4])
-		healed = w.await(healTime, w.noBadBlocks)
+		if w.await(healTime, w.noBadBlocks) {
+			t.Error("the hole was mended, though no disk had its rows")
+		}
 	})
-	if !healed && !t.Failed() {
-		t.Skip("expected to fail: no disk has the rows of the hole (journal/bugs/shared-hole-and-a-laggard.md)")
-	}
 }
 
 func TestDamagedReplicasDoNotHandTheLeadRound(t *testing.T) {

@@ -478,7 +478,7 @@ func TestALargeKeyThatDiffersInOneValueStopsACutOver(t *testing.T) {
 	source.want("set cart 2", "OK")
 }
 
-func TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
+func TestTermASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
 	b, _, source := followedServer(t)
 	path := filepath.Join(source.dir, "conf")
 	settings, err := os.ReadFile(path)
@@ -486,10 +486,7 @@ func TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
 	source.kill()
 	must(t, os.WriteFile(path, settings, 0o600))
 	source.start()
-	if _, err := source.try("set late 1"); err == nil {
-		t.Skip("expected to fail: both sides take writes (journal/bugs/fence-and-lifting-cross.md)")
-	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+	source.want("set late 1", "OK")
 }
 
 func TestACutOverNoticesARecoverySinceItsComparison(t *testing.T) {

@@ -88,16 +88,17 @@ func TestTimeRisesAmongScriptsOfCellsWhoseRunningTimesDiffer(t *testing.T) {
 	})
 }
 
-func TestOpenBugTimeFallsAmongScriptsOfCellsWhoseDatesDiffer(t *testing.T) {
-	var at int64
+func TestTermTimeFallsAmongScriptsOfCellsWhoseDatesDiffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 8)
-		k := w.keysApart(4)
-		w.cluster.Shard(w.shardOf(k[1])).Skew = time.Hour
-		at = firstFall(w, k, k[0])
+		k := w.keysApart(2)
+		w.cluster.Shard(w.shardOf(k[0])).Skew = time.Hour
+		const seconds = "return tonumber(redis.call('TIME')[1])"
+		first := w.value(one("eval", seconds, "1", k[0])).Int
+		second := w.value(one("eval", seconds, "1", k[1])).Int
+		if second >= first {
+			t.Errorf("TIME went from %d to %d, so the scripts were not told the dates of their own cells", first, second)
+		}
 		w.settled()
 	})
-	if at != 0 {
-		t.Skip("expected to fail: each script is told the date of its first key's cell (journal/bugs/script-time-goes-back.md)")
-	}
 }

@@ -2,8 +2,8 @@
 """A client sends a SET that is refused, reads nothing, and later sends a DEL on the same tag. The gateway's shard is away for the SET, and Valkey is out of memory.
 
 Right: the DEL does the same on both. Control: nothing is refused."""
-from pubsub.channels_loses_messages import start_valkey
 from lib import *
+from valkeys import Valkey
 
 
 def outcome(client, harm, mend):
@@ -22,7 +22,7 @@ def outcome(client, harm, mend):
 
 def story():
     fleet, client = small_cluster(1, nodes=5)
-    valkey, away = start_valkey(), fleet.awake()[:3]
+    valkey, away = Valkey(), fleet.awake()[:3]
     limit = lambda n: lambda: Client(valkey.port)("CONFIG", "SET", "maxmemory", n)
     ours, theirs = outcome(client, lambda: fleet.freeze(*away), lambda: fleet.wake(*away)), outcome(valkey, limit(1), limit(0))
     finding = f"the DEL got {ours} from a gateway, and {theirs} from Valkey"

@@ -40,7 +40,7 @@ def story():
     fleet, other = small_cluster(1, nodes=5)
     seeds = fleet.addresses(fleet.awake())
     servers = (lambda port: [lib._binary, "gateway", "--listen", f"127.0.0.1:{port}", "--seed", seeds, "--successor", f"127.0.0.1:{other.port}"],
-               lambda port: ["valkey-server", "--bind", "127.0.0.1", "--port", str(port), "--save", ""])
+               lambda port: ["valkey-server", "--bind", "127.0.0.1", "--port", str(port), "--save", "", "--appendonly", "yes", "--appendfsync", "always"])
 
     def run(words, **pipes):
         process = subprocess.Popen(words, cwd=fleet.dir, text=True, stderr=subprocess.DEVNULL, **pipes)

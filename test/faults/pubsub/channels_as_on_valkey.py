@@ -1,6 +1,6 @@
 """The story of channels_loses_messages.py is played on a gateway, and on a Valkey whose replies are delayed until a write takes as long. There is no fault.
 
-Right: the gateway's consumer loses at most half as many again as Valkey's, and 15 for chance. CONTROL=1 lets no consumer end.
+Right: Valkey's consumer loses some, and the gateway's at most half as many again as Valkey's, and 15 for chance. CONTROL=1 lets no consumer end.
 It needs valkey-server, channels, channels_redis and redis-py."""
 import asyncio
 import multiprocessing
@@ -8,8 +8,11 @@ import queue
 import statistics
 
 import lib
-from channels_loses_messages import play, start_valkey
+from channels_loses_messages import play
 from lib import *
+from valkeys import Valkey
+
+lib.TIME_LIMIT = 400
 
 
 def relay(listener, port, delay):
@@ -54,7 +57,7 @@ def story():
     def lost(port):
         with multiprocessing.get_context("spawn").Pool(1) as pool:
             return pool.apply(run, [port])
-    valkey, listener, forks = start_valkey(), socket.create_server(("127.0.0.1", 0)), multiprocessing.get_context("fork")
+    valkey, listener, forks = Valkey(), socket.create_server(("127.0.0.1", 0)), multiprocessing.get_context("fork")
     delay, distant = forks.Value("d", 0), Client(listener.getsockname()[1])
     relaying = forks.Process(target=relay, args=[listener, valkey.port, delay])
     relaying.start()
@@ -69,6 +72,7 @@ def story():
     finally:
         relaying.kill()
     finding = f"of 1,800 messages, {ours} were lost through a gateway and {theirs} on Valkey, with writes of {took * 1000:.1f} ms"
+    expect(theirs or CONTROL, finding)
     expect(ours <= 1.5 * theirs + 15, finding)
     return finding
 

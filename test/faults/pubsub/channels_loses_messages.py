@@ -7,10 +7,9 @@ CONTROL=1 lets no consumer end, and CONTROL=valkey uses Valkey. It needs channel
 import asyncio
 import os
 import random
-import signal
-import subprocess
 
 import lib
+from valkeys import Valkey
 
 
 async def play(url, others_end):
@@ -40,19 +39,10 @@ async def play(url, others_end):
     return 600 - len(got)
 
 
-def start_valkey():
-    client = lib.Client(lib.free_port())
-    valkey = subprocess.Popen(["valkey-server", "--bind", "127.0.0.1", "--port", str(client.port), "--save", ""], stdout=subprocess.DEVNULL, cwd=lib._root)
-    valkey.ends_by = signal.SIGKILL
-    lib._processes.append(valkey)
-    client.insist("PING")
-    return client
-
-
 def story():
     lib._environment["GOMAXPROCS"] = "2"
     if (mode := os.environ.get("CONTROL")) == "valkey":
-        client = start_valkey()
+        client = Valkey()
     else:
         _, client = lib.small_cluster(16)
     lost = asyncio.new_event_loop().run_until_complete(play(f"redis://127.0.0.1:{client.port}", mode != "1"))

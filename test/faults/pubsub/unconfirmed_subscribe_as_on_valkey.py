@@ -2,13 +2,13 @@
 """A client sends SUBSCRIBE and, as redis-py does, awaits no confirmation. Another then publishes through a second gateway, 300 times. There is no fault.
 The same is played on a Valkey, whose subscriber is as far away as a gateway's write takes.
 
-Right: the gateways' subscriber misses no more than Valkey's, but for 15 by chance. The finding also has a Valkey with both clients that far away.
+Right: Valkey's subscriber misses some, and the gateways' no more, but for 15 by chance. The finding also has a Valkey with both clients that far away.
 Control: the publisher waits 30 ms."""
 import multiprocessing
 
 from channels_as_on_valkey import relay, write_time
-from channels_loses_messages import start_valkey
 from lib import *
+from valkeys import Valkey
 
 
 def missed(listener, publisher):
@@ -28,7 +28,7 @@ def missed(listener, publisher):
 
 
 def story():
-    valkey, forks = start_valkey(), multiprocessing.get_context("fork")
+    valkey, forks = Valkey(), multiprocessing.get_context("fork")
     delay, listeners = forks.Value("d", 0), [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
     relays = [forks.Process(target=relay, args=[listener, valkey.port, delay]) for listener in listeners]
     for r in relays:
@@ -42,6 +42,7 @@ def story():
         delay.value = max((write_time(first) - write_time(far[0])) / 2, 0)
         ours, theirs = missed(first, second), missed(far[0], valkey)
         finding = f"{ours} were missed through gateways, {theirs} on Valkey, and {missed(*far)} there with a distant publisher too"
+        expect(theirs or CONTROL, finding)
         expect(ours <= theirs + 15, finding)
         return finding
     finally:
