@@ -76,19 +76,20 @@ func (r *restore) takeLease(ctx context.Context, lapsed uint64) (uint64, error) 
 	if t.ready && t.id != lapsed {
 		return t.id, nil
 	}
-	first := command.Take
+	alone := t.id == 0 && r.allTokens && r.foundEmpty
 	if t.id != 0 {
 		t.stop()
-	} else if r.allTokens && r.foundEmpty {
-		first = command.TakeAlone
 	}
 	t.id, t.ready, t.stop = rand.Uint64()|1, false, func() {}
-	_, err := r.stepLease(ctx, t.id, first)
+	_, err := r.stepLease(ctx, t.id, command.Take)
 	if err == nil { // only a second round bounds how far apart the shards' terms are
 		_, err = r.stepLease(ctx, t.id, command.Renew)
 	}
 	if err == nil {
 		err = r.checkLatest(ctx)
+	}
+	if err == nil && alone { // a run that takes over from now on ends this lease, and so refuses a late step
+		_, err = r.stepLease(ctx, t.id, command.RenewAlone)
 	}
 	if err == nil {
 		t.stop = r.keepLease(context.WithoutCancel(ctx), t.id)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,9 +22,11 @@ import (
 )
 
 // backUpOrder returns a backup of a cluster in which one order has run.
-func backUpOrder(t *testing.T, dir Dir) *Manifest {
+func backUpOrder(t *testing.T, dir Dir) *Manifest { return backUpToken(t, dir, "order") }
+
+func backUpToken(t *testing.T, dir Dir, token string) *Manifest {
 	source := commandtest.NewCluster(1).Shard(0)
-	source.Evaluate(cluster.Millis(time.Now().UnixMilli()), true, command.Body(command.Words("once", "order", "incr", "n")))
+	source.Evaluate(cluster.Millis(time.Now().UnixMilli()), true, command.Body(command.Words("once", token, "incr", "n")))
 	var entries []command.Entry
 	exporter := command.Exporter{Emit: func(e *command.Entry) error { entries = append(entries, *e); return nil }}
 	source.Rows.All(func(c rows.Change) bool { return exporter.Add(c.Key, c.Value) == nil })
@@ -192,4 +195,89 @@ func TestAJobThatOutsleepsItsLeaseDoubtsTheTokensOfThatTime(t *testing.T) {
 			t.Errorf("the repeat got %s", got)
 		}
 	})
+}
+
+// A gateway repeats a worker's write under a hidden token, at any moment of a restore.
+func TestNoJobTakesAWorkersReply(t *testing.T) {
+	hidden := func(name any) command.Args { return command.Words("once", fmt.Sprint(command.HiddenPrefix, name)) }
+	// The OKs in two places would give a client's transaction a second record.
+	queued := [][]byte{command.Append(nil, "set", "{n}a", "1"), command.Append(nil, "incr", "{n}b")}
+	requests := func(i int) (all []command.Args) {
+		single, _ := command.WithToken(command.Words("incr", "{n}c"), hidden(2*i), false)
+		multi, _ := command.WithToken(command.Transaction(nil, queued), hidden(2*i+1), false)
+		return []command.Args{single, multi}
+	}
+	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
+		to := commandtest.NewCluster(1)
+		var replies []string
+		var mu sync.Mutex // for a renewal
+		must(t, jobOf(justN)(t.Context(), watched(to, func(string) error {
+			mu.Lock()
+			defer mu.Unlock()
+			var again []string
+			for i := range len(replies)/2 + 1 {
+				for _, args := range requests(i) {
+					v, err := ask(t.Context(), to, cluster.AllHashes, true, args)
+					again = append(again, fmt.Sprint(v, err))
+				}
+			}
+			if !slices.Equal(again[:len(replies)], replies) {
+				t.Errorf("the replies were %q, and the repeats got %q", replies, again)
+			}
+			replies = again
+			return nil
+		}), Overwrite, Options{}))
+	})
+}
+
+func TestAWorkersTokenComesOutOfABackupWithItsReply(t *testing.T) {
+	dir, token := Dir(t.TempDir()), command.HiddenPrefix+"1"
+	m := backUpToken(t, dir, token)
+	for _, match := range [][]string{nil, {"*"}} {
+		to := commandtest.NewCluster(1)
+		write(t, to, "set", "other", "1")
+		_, err := m.Restore(t.Context(), dir, to, Keep, Options{Match: match})
+		must(t, err)
+		if got := answer(t, to, "once "+token+" incr n"); got != "1" {
+			t.Errorf("with --match %q the repeat got %s", match, got)
+		}
+	}
+}
+
+// The first run has found the cluster empty, and stalls before one of the steps of its lease. A client then creates
+// the backup's key, which a rerun keeps. The first run wakes before any one of the rerun's requests.
+func TestAStalledRunDoesNotMakeItsRerunVouchForAKeptKey(t *testing.T) {
+	dir := Dir(t.TempDir())
+	m := backUpOrder(t, dir)
+	for stallAt := int64(1); stallAt <= 3; stallAt++ {
+		for wakeAt, woken := int64(1), true; woken; wakeAt++ {
+			to := commandtest.NewCluster(1)
+			asleep, wake, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+			var steps, calls atomic.Int64
+			go func() {
+				defer close(ended)
+				_, _ = m.Restore(t.Context(), dir, watched(to, func(body string) error {
+					if strings.Contains(body, "_lease") && steps.Add(1) == stallAt {
+						close(asleep)
+						<-wake
+					}
+					return nil
+				}), Keep, Options{})
+			}()
+			<-asleep
+			answer(t, to, "setnx n 0")
+			resume := sync.OnceFunc(func() { close(wake); <-ended })
+			_, _ = m.Restore(t.Context(), dir, watched(to, func(string) error {
+				if calls.Add(1) == wakeAt {
+					resume()
+				}
+				return nil
+			}), Keep, Options{})
+			woken = calls.Load() >= wakeAt
+			resume()
+			if answer(t, to, "once order incr n") == "1" && answer(t, to, "incrby n 0") == "0" {
+				t.Errorf("stalled at step %d until call %d: the token vouches for a change that is missing", stallAt, wakeAt)
+			}
+		}
+	}
 }

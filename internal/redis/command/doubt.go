@@ -14,6 +14,9 @@ import (
 // A token's record does not name the keys that its request changed. So where a restore takes some keys from a backup and
 // leaves others, nothing can tell whether the change is still there. To replay the reply might confirm a write that is gone,
 // and to forget the token might apply it twice. The token is put in doubt instead: an error takes the place of its reply.
+//
+// A gateway's hidden token is never in doubt. Its client is still waiting for the first reply, so the request
+// counts as having run before the restore's write, whether or not that has undone it.
 
 // ErrTokenInDoubt is the reply to a repeat of such a request.
 const ErrTokenInDoubt resp.Error = "TOKENUSED This request has run, but a restore may have undone it: read its keys"
@@ -23,8 +26,17 @@ func inDoubt(payload []byte) []byte {
 	return slices.Concat(payload[:min(len(payload), digestLen+1)], []byte("-"+ErrTokenInDoubt+"\r\n"))
 }
 
-// Doubt puts a TokenEntry in doubt.
-func (e *Entry) Doubt() { e.Values = Args{inDoubt(e.Values[0])} }
+func isHiddenToken(token []byte) bool { return bytes.HasPrefix(token, []byte(HiddenPrefix)) }
+
+// isClientsToken reports whether a head is the record of a token that is not hidden.
+func (h *head) isClientsToken() bool { return h.isToken() && !isHiddenToken(h.name[1:]) }
+
+// Doubt puts a TokenEntry in doubt, unless it is hidden.
+func (e *Entry) Doubt() {
+	if len(e.Name) < hashLen || !isHiddenToken(e.Name[hashLen:]) {
+		e.Values = Args{inDoubt(e.Values[0])}
+	}
+}
 
 // withheld returns the start of a payload that is in doubt until a job vouches for it. The true one follows.
 func withheld(payload []byte, job uint64) []byte {
@@ -45,7 +57,7 @@ func shownPayload(token *head) []byte {
 func (s *staged) doubtTokens(x *request) error {
 	for i := range s.changes {
 		c := &s.changes[i]
-		if h := parseHead(c.Key); !h.isToken() || c.Value == nil {
+		if h := parseHead(c.Key); !h.isClientsToken() || c.Value == nil {
 			continue
 		}
 		if doubts, err := doubtsNewTokens(x); err != nil || !doubts {
@@ -93,7 +105,7 @@ func rewriteTokens(x *request, args Args, rewrite func(payload []byte, job uint6
 	job := r.Uint()
 	var tokens []head
 	next := x.walk(args[1], slices.MinFunc([][]byte{args[2], x.Span.Hi}, bytes.Compare), stepKeys, func(h *head) {
-		if !h.isToken() || !h.exists() {
+		if !h.isClientsToken() || !h.exists() {
 			return
 		}
 		if payload := rewrite(h.payload, job); !bytes.Equal(payload, h.payload) {

@@ -38,11 +38,11 @@ type Lease struct {
 // LeaseStep is one round of a lease.
 type LeaseStep uint8
 
-// The steps, in their order.
+// Their numbers are sent to the shards.
 const (
-	// TakeAlone is Take for a job that has found the cluster empty, and has written its tokens.
+	// RenewAlone is Renew for a job that has found the cluster empty, and has written its tokens.
 	// It ends all other leases, so no other job writes without having put those in doubt.
-	TakeAlone LeaseStep = iota
+	RenewAlone LeaseStep = iota
 	Take
 	Renew
 	// End refuses the run's later writes, and Lift then ends the doubt.
@@ -53,7 +53,7 @@ const (
 )
 
 // StepLease takes a step in one shard, and is safe to repeat.
-// It reports whether the job is alone: it took its first lease so, and has found none of its keys there already.
+// It reports whether the job is alone: it has taken the step RenewAlone, and has found none of its keys there already.
 func (k Keyspace) StepLease(shard cluster.HashRange, l Lease, step LeaseStep) (alone bool, err error) {
 	v, err := k.Ask(shard, true, Args{[]byte("_lease"), codec.AppendUints(nil, l.ID, l.Job, uint64(l.Kin), uint64(step))})
 	return v.Int == 1, err
@@ -150,7 +150,10 @@ func stepLease(x *request, args Args) error {
 func (l *leases) step(asked Lease, step LeaseStep) error {
 	next := heldLease{asked, l.x.Now.Add(LeaseTerm), l.x.Now.Add(DoubtTerm)}
 	switch step {
-	case TakeAlone:
+	case RenewAlone:
+		if err := l.admit(asked.ID); err != nil {
+			return err
+		}
 		l.alone = asked.Job
 		for i := range l.held {
 			l.held[i].writesUntil = 0

@@ -207,14 +207,15 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	x.enter(h.hash) // the record lasts by the time of its own shard
 	expiry, _ := x.expiryOf(o.life, o.unit)
 	digest, start := digestOf(x.db, transaction, commands), len(x.out)
+	mayMove := transaction && !o.hidden() // a gateway's repeat has its ONCE in the same place
 	if h.exists() {
-		if err := replay(x, shownPayload(&h), digest); err != nil || !transaction {
+		if err := replay(x, shownPayload(&h), digest); err != nil || !mayMove {
 			return err
 		}
 		return o.restorePlace(x, &h, x.out[start:])
 	}
 	doubts := false
-	if x.image() == nil { // or else its shard decides, when it stages the record
+	if x.image() == nil && !o.hidden() { // on an image its shard decides, when it stages the record
 		if doubts, err = doubtsNewTokens(x); err != nil {
 			return err
 		}
@@ -234,7 +235,8 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	if doubts {
 		h.payload = inDoubt(h.payload)
 	}
-	if x.save(&h); transaction {
+	x.save(&h)
+	if mayMove {
 		err = o.recordPlace(x, &h, x.out[start:])
 	}
 	return cmp.Or(err, x.exceeded())
@@ -346,7 +348,7 @@ func restoreToken(x *request, e *Entry, how *Load) error {
 	h, err := x.loadHead(tokenHead(e.Name[hashLen:], e.Hash()))
 	if free := !h.exists() || len(shownPayload(&h)) < len(h.payload); err == nil && free && !x.expired(e.Expiry) {
 		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
-		if how.Lease != 0 {
+		if how.Lease != 0 && h.isClientsToken() {
 			h.payload = append(withheld(h.payload, how.Stream.Job), h.payload...)
 		}
 		x.save(&h)
