@@ -34,7 +34,7 @@ func TestOvertakingMutants(t *testing.T) {
 
 func TestHiddenTokenMutant(t *testing.T) {
 	t.Parallel()
-	catcher{"redis/conn", "^TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext$", "the key holds"}.catch(t, edit{"redis/command/once.go", " && !o.hidden()", ""})
+	catcher{"redis/conn", "^TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext$", "the key holds"}.catch(t, edit{"redis/command/once.go", "spendsNoToken(err) && !o.hidden()", "spendsNoToken(err)"})
 }
 
 func TestOutgrownTokenMutant(t *testing.T) {

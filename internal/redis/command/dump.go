@@ -217,7 +217,7 @@ func (x *request) unpack(payload []byte) (e Entry, err error) {
 	case err != nil:
 		return e, errFormat
 	case p.Type() == rdb.Foreign:
-		return e, Errorf("the payload is of a type that spotkv lacks, such as a module's")
+		return e, pastLimit("the payload is of a type that spotkv lacks, such as a module's")
 	}
 	e.Kind = EntryKindOf(p.Type())
 	p.Meter(func(size int) error {

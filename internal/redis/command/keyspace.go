@@ -83,7 +83,7 @@ func parseScanOptions(args Args, of kind) (scanOptions, error) {
 		switch value := args[0]; {
 		case Is(word, "match"):
 			if o.pattern = value; len(value) > MaxPatternBytes {
-				return o, Errorf("the pattern exceeds the limit of %d bytes", MaxPatternBytes)
+				return o, pastLimit("the pattern exceeds the limit of %d bytes", MaxPatternBytes)
 			}
 		case Is(word, "count"):
 			n, err := parseInt(value)

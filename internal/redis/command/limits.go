@@ -59,7 +59,8 @@ const (
 	errOverflow  resp.Error = "ERR increment or decrement would overflow"
 	errMalformed resp.Error = "ERR malformed request"
 	errReadOnly  resp.Error = "ERR a write came in a read-only request"
-	errBadRow    resp.Error = "ERR the key is stored in a format that this version cannot read"
+
+	errBadRow resp.Refusal = "ERR the key is stored in a format that this version cannot read"
 )
 
 // Errors for input past a limit.
@@ -129,3 +130,7 @@ func pastLimit(format string, args ...any) error {
 func ArityError(name string) error {
 	return Errorf("wrong number of arguments for '%s' command", name)
 }
+
+// failsWhole reports whether a command's error fails its transaction or script: see resp.Refusal.
+// A command that has lacked rows of its image fails nothing, since its run goes on only to find what else is missing.
+func (x *request) failsWhole(err error) bool { return resp.IsRefusal(err) && !x.lacksRows() }

@@ -27,6 +27,10 @@ A gateway refuses the commands marked *off by default* unless it has ~--allow-fl
 
 Input past a limit gets an error and changes nothing. The connection stays open.
 
+**A limit fails the whole transaction or script,** since Redis would not have refused that command. ~EXEC~ then replies with the one error, and ~redis.pcall~ cannot catch it.
+For example, if the stream ~outbox~ is full, ~MULTI~, ~SET order:7 paid~, ~XADD outbox * order 7~, ~EXEC~ leaves the order as it was. A pipeline's other commands run as usual.
+An error that Redis has too, such as ~WRONGTYPE~, fails only its own command, as it does there.
+
 | What | Limit |
 |---|---|
 | Key, field name, or member of a set or sorted set | %d KiB |

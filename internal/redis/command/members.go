@@ -132,8 +132,10 @@ func randomMembers(family kind, with string) func(*request, Args) error {
 			if len(args) > 3 && !withValues {
 				return ErrSyntax
 			}
-			if count < -maxWork || (withValues && count > math.MaxInt64/2) {
+			if withValues && max(count, -count) > math.MaxInt64/2 {
 				return Errorf("value is out of range")
+			} else if count < -maxWork {
+				return pastLimit("value is out of range")
 			}
 		}
 		return x.with(args[1], family, func(c *collection) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -130,6 +131,9 @@ func TokenRow(token, key []byte) []byte {
 	return h.appendKey(nil)
 }
 
+// spendsNoToken reports whether an error is no outcome of its command, but says why that could not be run.
+func spendsNoToken(err error) bool { return resp.IsRefusal(err) || errors.Is(err, errNoScript) }
+
 // once is ONCE with a command.
 func once(x *request, args Args) error {
 	o, _ := ParseOnce(args)
@@ -137,7 +141,7 @@ func once(x *request, args Args) error {
 		return errTokenAlone
 	}
 	return o.apply(x, false, []Args{o.Command}, func() (bool, error) {
-		if err := try(x, Lookup(o.Command[0]), o.Command); resp.IsRefusal(err) && !o.hidden() {
+		if err := try(x, Lookup(o.Command[0]), o.Command); spendsNoToken(err) && !o.hidden() {
 			return false, err
 		}
 		return true, nil

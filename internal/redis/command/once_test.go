@@ -179,6 +179,7 @@ func TestARefusalLeavesItsTokenUnused(t *testing.T) {
 	for name, order := range map[string][]string{
 		"a command":        {"once", "t", "append", "text", "y"},
 		"a script's call":  {"once", "t", "eval", grow, "1", "text"},
+		"a caught call":    {"once", "t", "eval", "redis.call('incr', KEYS[2]) return redis.pcall('append', KEYS[1], 'y')", "2", "text", "{text}n"},
 		"a script's steps": {"once", "t", "eval", "for i = 1, 100*redis.call('strlen', KEYS[1]) do end " + grow, "1", "text"},
 		"a transaction":    execWords(nil, "once t", "incr {text}n", "append text y"),
 	} {
@@ -200,15 +201,6 @@ func TestATransactionWithATokenAndAnUnknownScriptDoesNotRun(t *testing.T) {
 	s := newShard(t)
 	s.expect("-EXECABORT Transaction discarded because of: NOSCRIPT", execWords(nil, "once t", "incr n", "evalsha "+scripting.SHA([]byte(source))+" 1 n")...)
 	s.expect("*[+OK 1 1]", execWords(nil, "once t", "incr n", "eval "+source+" 1 n")...)
-}
-
-func TestAScriptThatCatchesARefusalHasRun(t *testing.T) {
-	s := newShard(t)
-	s.do("set", "text", strings.Repeat("x", command.MaxValueBytes))
-	for range 2 {
-		s.expect("-ERR string exceeds", "once", "t", "eval", "redis.call('incr', KEYS[2]) return redis.pcall('append', KEYS[1], 'y')", "2", "text", "{text}n")
-	}
-	s.expect("$1", "get", "{text}n")
 }
 
 func TestARepeatHasItsTokensReplyInItsOwnPlace(t *testing.T) {

@@ -61,7 +61,9 @@ func getScript(x *request, args Args) error {
 }
 
 // unknownScript is EVALSHA, which reaches a shard only if the gateway found no source.
-func unknownScript(*request, Args) error { return resp.Refusal("NOSCRIPT No matching script.") }
+func unknownScript(*request, Args) error { return errNoScript }
+
+const errNoScript resp.Error = "NOSCRIPT No matching script."
 
 func (x *request) engine() scripting.Engine {
 	if x.scripts == nil {
@@ -90,7 +92,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			defer func() { x.tether.on = false }()
 		}
 		start, proto, trial := len(x.out), x.proto, rehearsal{}
-		var lastCall error
+		var refusal error // fails the script, even if that catches it
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: source, Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
@@ -99,10 +101,15 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 				}
 				x.out, x.proto = x.out[:start], call.Proto
 				spec, err := findForScript(call.Args, !call.NoWrites, rights)
-				if lastCall = cmp.Or(err, x.exceeded()); lastCall != nil {
-					return resp.AppendError(nil, lastCall)
+				if err = cmp.Or(refusal, err, x.exceeded()); err != nil {
+					if resp.IsRefusal(err) {
+						refusal = err
+					}
+					return resp.AppendError(nil, err)
 				}
-				lastCall = try(x, spec, call.Args)
+				if err := try(x, spec, call.Args); x.failsWhole(err) {
+					refusal = err
+				}
 				if x.image() != nil {
 					return trial.follow(x, loopStep{spec, call.Args}, x.out[start:])
 				}
@@ -118,8 +125,8 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		x.work += steps / stepsPerWork
 		if errors.Is(err, scripting.ErrNotLight) {
 			return x.needs(eval.Long)
-		} else if err != nil && resp.IsRefusal(lastCall) {
-			return resp.Refusal(err.Error())
+		} else if refusal != nil {
+			return resp.Refusal(refusal.Error() + " script: " + scripting.SHA(source))
 		}
 		return err
 	}

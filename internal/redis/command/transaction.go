@@ -111,7 +111,8 @@ func Discarded(cause error) error {
 	return resp.Error("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(cause.Error(), "ERR "))
 }
 
-// runQueued runs a transaction's commands. If it has a token, one that is refused fails them all, since no repeat could make up for it.
+// runQueued runs a transaction's commands. One that is past a limit fails them all.
+// With a token so does an unknown script, since no repeat could make up for it.
 func runQueued(x *request, commands [][]byte, hasToken bool) error {
 	x.out = resp.AppendArray(x.out, len(commands))
 	var queued Args
@@ -129,8 +130,10 @@ func runQueued(x *request, commands [][]byte, hasToken bool) error {
 		failure := try(x, LookupQueued(queued[0]), queued)
 		if err := x.exceeded(); err != nil {
 			return err
-		} else if hasToken && resp.IsRefusal(failure) {
+		} else if hasToken && spendsNoToken(failure) && !x.lacksRows() {
 			return Discarded(failure)
+		} else if x.failsWhole(failure) {
+			return failure
 		}
 	}
 	return nil

@@ -2,7 +2,8 @@ package resp
 
 import "errors"
 
-// Refusal is an Error that is no outcome of its command, but says why that could not be run: it is past a limit, or its script is unknown.
+// Refusal is an Error that Redis would not have given, as a rule because the command is past one of spotkv's limits.
+// No program written for Redis expects it, so it fails the whole transaction or script that the command is part of.
 type Refusal Error
 
 func (r Refusal) Error() string { return string(r) }

@@ -43,7 +43,7 @@ func (w *replyWriter) writes(textBytes int) bool {
 func (w *replyWriter) value(v lua.Value, depth int) {
 	if t := v.Table(); t != nil {
 		if depth == 0 {
-			w.state.Errorf("the reply is nested more than %d deep", maxNesting)
+			w.state.Exceed("the reply is nested more than %d deep", maxNesting)
 		}
 		if !w.typedScalar(t) {
 			w.aggregate(t, depth-1)

@@ -234,7 +234,7 @@ func load(c lua.Call) int {
 
 func compile(c lua.Call, name, source string) int {
 	if len(source) > MaxSourceBytes {
-		c.Errorf("the chunk exceeds the limit of %d bytes", MaxSourceBytes)
+		c.Exceed("the chunk exceeds the limit of %d bytes", MaxSourceBytes)
 	}
 	c.Spend(300 + compileSteps*len(source))
 	c.Allocate(2048 + compileBytes*len(source))

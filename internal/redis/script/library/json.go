@@ -13,6 +13,14 @@ import (
 // maxJSONDepth bounds the settings for depth, and so the goroutine's stack.
 const maxJSONDepth = 4000
 
+// recurseJSON pays for one more level of nesting.
+func recurseJSON(l *lua.State, depth int) {
+	l.Recurse(depth)
+	if depth > maxJSONDepth {
+		l.Exceed("the JSON is nested more than %d deep", maxJSONDepth)
+	}
+}
+
 // jsonSettings are what cjson's functions of the same names set. A switch is 0 or 1.
 type jsonSettings struct {
 	encodeMaxDepth, decodeMaxDepth, precision int
@@ -182,7 +190,8 @@ func (e *jsonEncoder) arrayLength(t *lua.Table) int {
 }
 
 func (e *jsonEncoder) table(t *lua.Table, depth int) {
-	if e.Recurse(depth); depth > min(e.encodeMaxDepth, maxJSONDepth) {
+	recurseJSON(e.State, depth)
+	if depth > e.encodeMaxDepth {
 		e.Errorf("Cannot serialise, excessive nesting (%d)", depth)
 	}
 	if n := e.arrayLength(t); n > 0 {

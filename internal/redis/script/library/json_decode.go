@@ -86,7 +86,8 @@ func isPlainNumeral(s string) bool {
 }
 
 func (d *jsonDecoder) table(depth int, closer, wanted string) lua.Value {
-	if d.Recurse(depth); depth > min(d.decodeMaxDepth, maxJSONDepth) {
+	recurseJSON(d.State, depth)
+	if depth > d.decodeMaxDepth {
 		d.Errorf("Found too many nested data structures (%d) at character %d", depth, len(d.all)-len(d.rest))
 	}
 	t := d.NewTable(0, 0)

@@ -67,8 +67,13 @@ func (m *meter) Spend(steps int) {
 func (m *meter) outOfSteps() { m.stop(m.limits.Steps, "steps") }
 
 func (m *meter) stop(limit int, unit string) {
+	m.Exceed("the script exceeded the limit of %d %s", limit, unit)
+}
+
+// Exceed ends the run with a LimitError, which no pcall catches.
+func (m *meter) Exceed(format string, args ...any) {
 	m.exceeded = true
-	panic(LimitError(fmt.Sprintf("the script exceeded the limit of %d %s", limit, unit)))
+	panic(LimitError(fmt.Sprintf(format, args...)))
 }
 
 // Allocate pays for memory that is about to be allocated, and for filling it.
