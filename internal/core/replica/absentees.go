@@ -27,7 +27,8 @@ func absenteesAfter(r *Replica, next *cluster.Config) []cluster.NodeID {
 	}
 	nodes := slices.Clone(r.state.Config.Absent)
 	for _, m := range r.state.Config.Members {
-		if p := r.host.Roster.Get(m.Node); next.Member(m.ID) == nil && p != nil && (p.Silent() || p.Ailing) {
+		p := r.host.Roster.Get(m.Node)
+		if next.Member(m.ID) == nil && (p.Silent() || p.Ailing) {
 			nodes = append(nodes, m.Node)
 		}
 	}

@@ -125,8 +125,12 @@ func awaitedCopies(l *leader) (set cluster.MemberSet) {
 }
 
 // diskOutlasts reports whether a recovery may find a machine's disk after a deadline, however the machine is now.
+// A machine that this node has not heard of, p == nil, may well stay: a configuration can arrive before its members' records.
 func (h *Host) diskOutlasts(p *roster.Peer, due cluster.Millis) bool {
-	return p != nil && !p.Fenced && h.deadline(p) > due.Add(parkAhead)
+	if p == nil {
+		return true
+	}
+	return !p.Fenced && h.deadline(p) > due.Add(parkAhead)
 }
 
 // KnowsDoomed reports whether the replica's node has heard of a machine's notice.

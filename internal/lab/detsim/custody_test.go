@@ -270,3 +270,41 @@ func TestTermARestartBeginsTheOnlyNewCopyAgain(t *testing.T) {
 		t.Error("the shard lives, though its only new copy had too little time to begin again")
 	}
 }
+
+// keepUnaware stops a machine from hearing of another, or from it.
+func (s *stage) keepUnaware(unaware, of *machine) (release func(deliver bool)) {
+	names := func(c wire.Control) bool {
+		news, ok := c.(*wire.Machines)
+		return ok && slices.ContainsFunc(news.List, func(m cluster.Machine) bool { return m.ID == of.id })
+	}
+	return s.ensnare(func(from, to *host, f *wire.Frame) bool {
+		return to == &unaware.host && (from == &of.host || slices.ContainsFunc(f.Control, names))
+	})
+}
+
+// The only machine that stays has just joined. It crashes with its copy, and the lead passes to a voter that has never heard of it.
+func TestNoWriteIsSavedPastAMemberThatTheLeaderHasNotHeardOf(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		s.rest()
+		s.takeWithNotice(time.Minute, s.allBut()...)
+		s.pass(5 * time.Second)
+		heir := slices.DeleteFunc(s.voters(s.shard), func(m *machine) bool { return m == s.leader(s.shard) })[0]
+		s.addMachine(spotMachine(s.setup.pools))
+		last := s.machines[len(s.machines)-1]
+		release := s.keepUnaware(heir, last)
+		if !s.await(20*time.Second, func() bool { return last.image.States[s.shard] != nil }) {
+			t.Fatal("no copy was made")
+		}
+		s.crash(last)
+		s.sendOrder(s.leader(s.shard), s.shard, wire.MoveLeader, heir.id, 0)
+		if !s.await(time.Second, func() bool { return s.leader(s.shard) == heir }) {
+			t.Fatalf("%s does not lead %v", heir.name, s.leader(s.shard).replicas[s.shard])
+		}
+		for slices.ContainsFunc(s.allBut(last), (*machine).up) {
+			s.start(s.near, s.drawWrite(s.key))
+			s.pass(time.Second / 2)
+		}
+		release(false)
+		s.writeUntilAlone(t, last)
+	})
+}
