@@ -10,6 +10,8 @@ func TestGrowthMutants(t *testing.T) {
 	}{
 		"a seat takes the vote of a machine with no room for a standby": {planned("TestMovesComeToRestOnTinyDisks", "never end"),
 			edit{"core/planner/teams.go", " && from.fill(p.largest) <= cluster.StandbyFill", ""}},
+		"a routine move displaces a standby": {planned("TestRoutineMovesDisplaceNoStandby", "lost its room"),
+			edit{"core/planner/next.go", "return to.standbys > 0 &&", "return false &&"}},
 		"shards split in a wave": {planned("TestNoSplitInAWave", "splits during the notice"),
 			edit{"core/planner/splits.go", "!ripe || x.wave ||", "!ripe ||"}},
 		"one large tag is split without end": {planned("TestOneLargeTagIsNotSplitForEver", "24 shards became"),

@@ -184,7 +184,8 @@ func (p *Planner) yieldTo(s *shard, member int, seat *machine) gain {
 	case s.seated(from) || s.lapsed.Has(member):
 	case at < 0:
 		o := s.opening(only(member), s.standby.Has(member), cluster.ReplicationFactor)
-		if !from.OnDemand && !seat.group.thinning && slices.Contains(seat.group.takers, seat) && !p.fleet.mightLeadUntrusted(s, from) && p.fits(seat, s, &o) {
+		takes := !seat.group.thinning && slices.Contains(seat.group.takers, seat) && !p.displacesStandby(s, seat)
+		if takes && !from.OnDemand && !p.fleet.mightLeadUntrusted(s, from) && p.fits(seat, s, &o) {
 			return take(o.order(seat, s.idOf(member)), o.spreadGained(from, seat))
 		}
 	case !s.votes(member) || !p.fleet.trusted(seat):

@@ -200,14 +200,31 @@ func TestAHotTeamGivesBusyShardsAway(t *testing.T) {
 // A disk holds about 15 replicas, and most are too full for a standby.
 func TestMovesComeToRestOnTinyDisks(t *testing.T) {
 	t.Parallel()
-	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1, 1, 1}, onDemand: 1, shards: 14, bytes: mb, linkRate: 1000 * mbit, fill: 0.8, standbys: true})
-	m.run(time.Minute)
-	m.reclaim(30*time.Second, m.pool(0)...)
-	m.run(time.Minute)
-	m.join(0, 1)
-	m.run(13 * time.Minute)
-	before := m.copied
-	if m.run(time.Minute); m.copied != before {
-		t.Error("the moves never end")
+	for seed := range uint64(4) {
+		m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1, 1, 1}, onDemand: 1, shards: 14, bytes: mb, linkRate: 1000 * mbit, fill: 0.8, standbys: true, seed: seed})
+		m.run(time.Minute)
+		m.reclaim(30*time.Second, m.pool(0)...)
+		m.run(time.Minute)
+		m.join(0, 1)
+		m.run(13 * time.Minute)
+		before := m.copied
+		if m.run(time.Minute); m.copied != before {
+			t.Errorf("fleet %d: the moves never end", seed)
+		}
+	}
+}
+
+// Nothing fails, and the disks have just enough room for the standbys.
+func TestRoutineMovesDisplaceNoStandby(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		m := newModel(t, layout{pools: []int{2, 2, 2, 2, 2, 2, 2, 2}, shards: 28, bytes: mb, linkRate: 1000 * mbit, fill: 0.85, standbys: true, seed: seed})
+		m.run(10 * time.Second)
+		for range 5 * time.Minute / tick {
+			m.run(tick)
+			if slices.ContainsFunc(m.planner.shards, func(s *shard) bool { return s.lapsed != 0 }) {
+				t.Fatalf("fleet %d: a standby lost its room to a routine move", seed)
+			}
+		}
 	}
 }
