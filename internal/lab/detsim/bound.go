@@ -164,7 +164,7 @@ func (p *schedule) copy(shard int, deadline time.Duration) bool {
 }
 
 // makeRoom returns the shards whose copies a machine must give up to take some bytes.
-// A copy is spare if its shard has three other pools that stay.
+// A copy is spare if its shard has three other pools without a notice. Otherwise its shard would need the room back.
 func (p *schedule) makeRoom(s *site, bytes int64) (spares []int, fits bool) {
 	if s.space == 0 {
 		return nil, true
@@ -176,7 +176,7 @@ func (p *schedule) makeRoom(s *site, bytes int64) (spares []int, fits bool) {
 		}
 	}
 	for i, c := range p.shards {
-		if excess > 0 && slices.Contains(c.holders, s) && len(poolsPast(without(c.holders, s), p.horizon)) >= promisedPools {
+		if excess > 0 && slices.Contains(c.holders, s) && len(poolsPast(without(c.holders, s), never-1)) >= promisedPools {
 			spares, excess = append(spares, i), excess-c.bytes
 		}
 	}
