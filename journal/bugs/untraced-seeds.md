@@ -50,3 +50,16 @@ Each of these passes on its own commit with its fix, unless it says otherwise.
 Sweeps also found [a cell in two halves](rows-with-one-stamp.md), and [an election beside a recovery](shard-returns-beside-its-recovery.md). [Three seeds of 0.8](three-failing-seeds.md) have their own page.
 
 **Test.** Each linked page names its own. The wait for half of one's own cell, and needless parking on nearly full disks, have only these seeds. So do the learner and the standby that stay.
+
+## Traced at `0165adb7`
+
+Each passes on that commit with only its own fix.
+
+| Seed | Cause |
+|---|---|
+| 9257112103 | [A leader had not heard of the one member that stayed](unknown-member-is-no-survivor.md) |
+| 17995283271808 | [Routine moves displaced standbys](moves-circle-on-tiny-disks.md#a-second-circle) |
+| 17995283278360, 9257114112 | [The bound gave away copies that were needed](../changed-tests/bound-keeps-needed-copies.md) |
+| 17995283270905 | `standbys off` did not reach a cell that opened 14 s later. The latest word now holds in every cell, and a new word is stamped above it whatever the clocks say (`TestTheLatestWordOnStandbysHoldsInEveryCell`) |
+
+9257112483 is the wait for half of one's own cell: all nine live nodes had lost power, and their table listed ten that were gone.

@@ -269,3 +269,19 @@ func TestOneLateMachineBelowTheFloorStopsNoUpgradedNode(t *testing.T) {
 		t.Error("it is still ignored after its upgrade")
 	}
 }
+
+// Another cell was told, by a clock that is far ahead. This one was out of reach, or had yet to be added.
+func TestTheLatestWordOnStandbysHoldsInEveryCell(t *testing.T) {
+	w, table := newTown(t), []cluster.Machine{citizen(1, 0)}
+	atlas := atlasOf(cluster.Format7, table, []cluster.Machine{citizen(2, 1)})
+	atlas[1].NoStandbys, atlas[1].StandbysSet = true, 1<<50
+	n := w.start(table[0], table, atlas)
+	w.pass(10 * time.Second)
+	if n.cells.atlas.Standbys(0) {
+		t.Error("the cell that was not told keeps its standbys")
+	}
+	w.order(n, &wire.SetStandbys{On: true})
+	if !n.cells.atlas.Standbys(0) || !n.cells.atlas.Standbys(1) {
+		t.Error("a later word does not turn them on again")
+	}
+}
