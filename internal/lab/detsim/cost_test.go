@@ -63,9 +63,14 @@ type bill struct {
 
 // inShop plays on 31 machines. With a skew of 0 keys are uniform, and with 0.99 as in the scenarios.
 func inShop(t *testing.T, rate, skew float64, play func(*shop)) {
+	t.Helper()
+	inShopOfSeed(t, 1, rate, skew, play)
+}
+
+func inShopOfSeed(t *testing.T, seed uint64, rate, skew float64, play func(*shop)) {
 	costly(t)
 	t.Helper()
-	inFleet(t, 1, 24, 1, 480, func(w *world) {
+	inFleet(t, seed, 24, 1, 480, func(w *world) {
 		w.setup.networkDelay, w.setup.checkpointBytes = 400*time.Microsecond, 4<<20
 		w.found()
 		w.setup.profile, w.setup.clients = scripted, 0
@@ -209,14 +214,21 @@ func TestAnOperationTakesFewPackets(t *testing.T) {
 	})
 }
 
+// Where the few hottest keys happen to have their voters moves one fleet's figure by 3% either way.
 func TestAnOperationSendsFewBytesBetweenZones(t *testing.T) {
 	t.Parallel()
-	inShop(t, 5000, 0.99, func(s *shop) {
-		s.pass(2 * time.Second)
-		if t.Log(&s.bill); s.crossing/s.operations > 1500 {
-			t.Error("over 1,500 bytes an operation")
-		}
-	})
+	var crossing, operations float64
+	for seed := uint64(1); seed <= 3; seed++ {
+		inShopOfSeed(t, seed, 5000, 0.99, func(s *shop) {
+			s.pass(2 * time.Second)
+			t.Log(&s.bill)
+			crossing += s.crossing
+			operations += s.operations
+		})
+	}
+	if crossing/operations > 1500 {
+		t.Errorf("%.0f bytes an operation, over 1,500", crossing/operations)
+	}
 }
 
 // The leader dies as it acknowledges a write, and the key is read through gateways that have not heard of that.

@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,7 @@ func (w *world) roundTrip() time.Duration { return 4*w.setup.networkDelay + w.se
 
 // sendVolleys has several clients start at about the same moment, so that they meet each other's locks.
 func (w *world) sendVolleys() {
+	defer w.drawFrom(w.streamOf("volleys")).end()
 	w.after(w.between(0, 4*w.setup.thinkTime), func() {
 		for _, c := range w.cross.clients {
 			w.sendBurst(c, 0.7)
@@ -125,6 +127,7 @@ func (w *world) sendVolleys() {
 }
 
 func (w *world) sendBurst(c *pipeliner, chance float64) {
+	defer w.drawFromFork(w.streamOf("pipeliner", fmt.Sprint(slices.Index(w.cross.clients, c)))).end()
 	if !w.chance(chance) {
 		return
 	}
@@ -151,6 +154,7 @@ func (w *world) currentGroup() *group {
 			return g
 		}
 	}
+	defer w.drawFrom(w.streamOf("groups")).end()
 	w.cross.groups = append(w.cross.groups, w.drawGroup())
 	return w.currentGroup()
 }

@@ -422,6 +422,6 @@ func (w *world) voters(shard cluster.ShardID) []*machine {
 // members returns the running machines in a shard's newest configuration, in random order.
 func (w *world) members(shard cluster.ShardID) []*machine {
 	members := w.machinesWhere(func(m *machine) bool { return m.up() && w.ledger(shard).newest().On(m.id) != nil })
-	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	w.newRand().Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members
 }

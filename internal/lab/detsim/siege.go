@@ -57,9 +57,9 @@ type siegeScript struct {
 }
 
 func (w *world) laySiege() {
-	w.loadBallast()
+	w.apart(w.loadBallast)
 	if w.splits.left > 0 {
-		w.splitAtRest()
+		w.apart(w.splitAtRest)
 		w.awaitHealth("before a siege", healTime)
 	}
 	// Replacements come as the notice does, soon after the machine has gone, or only when all is over.

@@ -25,7 +25,7 @@ type stage struct {
 func (w *world) tellStories() {
 	// A recovery that may lose writes stops the traffic, and with it the stories.
 	for told := 0; told < 3 && !w.traffic.stopped; told++ {
-		w.splitAtRest()
+		w.apart(w.splitAtRest)
 		w.tell(pick(w, allStories()...))
 	}
 	if !w.traffic.stopped && w.chance(overloadChance) {
@@ -34,7 +34,9 @@ func (w *world) tellStories() {
 }
 
 func (w *world) tell(story func(*stage)) {
+	defer w.drawFromFork(w.current).end()
 	defer func() { w.traffic.resting = false }()
+	w.noteDealt(story)
 	s := &stage{world: w, key: pick(w, w.traffic.keys...), near: w.gateways[0], far: w.gateways[1]}
 	w.traffic.resting = w.chance(0.5)
 	s.shard = s.key.shard

@@ -78,12 +78,13 @@ func (w *world) startTraffic() {
 		fail("a gateway never found the cluster", "")
 	}
 	for i := range w.setup.clients {
-		w.runClient(&client{gateway: w.gateways[i%gateways], impatient: i%3 == 1}, nil)
+		w.runClient(&client{gateway: w.gateways[i%gateways], impatient: i%3 == 1, stream: w.streamOf("client", fmt.Sprint(i))}, nil)
 	}
 }
 
 // bootGateway starts a new session. What the last one held is unknown.
 func (w *world) bootGateway(g *gateway) {
+	defer w.drawFromFork(w.streamOf("boots", g.name)).end()
 	for len(g.pending) > 0 {
 		w.complete(g, g.pending[0], router.Result{Err: errGatewayKilled})
 	}
@@ -112,11 +113,13 @@ func (w *world) bootGateway(g *gateway) {
 type client struct {
 	*gateway
 	impatient bool
+	stream    *stream
 }
 
 // runClient sends one request after another. They come in bursts on one key,
 // with gaps in which a shard can fall quiet.
 func (w *world) runClient(c *client, last *key) {
+	defer w.drawFrom(c.stream).end()
 	k, wait := last, w.between(0, 2*time.Millisecond)
 	if k == nil || w.chance(0.4) {
 		k, wait = pick(w, w.traffic.keys...), w.between(0, w.setup.thinkTime)
