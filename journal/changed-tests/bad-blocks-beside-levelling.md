@@ -20,3 +20,8 @@ The fleet has five spot machines in five pools. Each then holds every shard, so 
 The blocks, the waits, the traffic and the other checks are unchanged.
 
 The limit was 12/64 of what the node holds, which came to between 7.1 and 12 replicas. The node now always holds 64, so the limit is 7.
+
+## Moves are back
+
+A sixth spot machine now shares a pool with one of the five, and those two are drained in turn from the spoiling of the blocks until they are mended: 13 times in the first run.
+The damaged node is alone in its pool, so it holds all 64 shards throughout, and the limit stays at 7. It can be the source of those moves.

@@ -17,3 +17,9 @@ The faults, waits and checks are unchanged. Both old disks now have all 64 shard
 
 A model reader who had not written the change found the cause well supported, and the checks equal. But the test covers less of what it met by chance: no anchor is imaged, and no spot replica moves during either power loss.
 Two checks of `test/faults` have those, outside CI: `power_lost_during_moves.py`, and `voter_missing_from_an_old_disk.py`, in which the shard waits, serves nothing wrong, and is recovered.
+
+## Moves are back
+
+With five machines CI had no real power loss while a voter moved. The fleet now has six spot machines in five pools, so four of them still hold every shard throughout, and the old disks are theirs.
+One machine of the pair that shares a pool is drained, and the power goes as soon as the status shows that a replica has left it. If its disk then turns out to be empty, that power loss is still judged, and another follows.
+So both old disks may also have a configuration that names the wrong fifth voter. The waits and checks are unchanged. An imaged anchor is still only in `power_lost_during_moves.py`.

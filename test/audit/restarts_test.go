@@ -44,26 +44,44 @@ func TestRestartsNeedNoOperator(t *testing.T) {
 	c.judge()
 }
 
-// All machines lose power, and then again with two of them coming back on old disks.
-// A disk from before its machine held a shard counts as gone, and the shard must then wait. Five spot machines each hold every shard throughout.
+// All machines lose power while the planner moves voters, and then again with two of them coming back on old disks.
+// A disk from before its machine held a shard counts as gone, and the shard must then wait. So the old disks are of machines that hold every shard throughout.
 func TestPowerLostEverywhere(t *testing.T) {
 	t.Parallel()
-	c := startSpread(t, "--nodes", "5", "--pools", "5")
-	nodes := c.ids("spot", "on-demand")
+	c := startSpread(t, fleetWithAPair...)
+	c.startBallast(20_000).stop() // so that moves take a while
 	for _, old := range []int{0, 2} {
-		hot := c.locate(c.hot.anyTag())
-		voters := append(cmd(hot.Leader), without(hot.Voters, hot.Leader)...)
-		images := map[string]string{}
-		for _, id := range without(voters, c.ids("on-demand")...)[:old] {
-			images[id] = c.image(id)
+		// Every power loss is judged. One that came after the last move is repeated.
+		for tries := 1; !c.losePowerAmidMoves(old); tries++ {
+			if tries == 5 {
+				t.Fatal("the moves always ended before the power loss")
+			}
 		}
-		time.Sleep(3 * time.Second)
-		c.do("power-off", nodes...)
-		for id, image := range images {
-			replaceDir(t, c.machine(id).Data, image)
-		}
-		c.do("restart", nodes...)
-		c.heal()
 	}
 	c.judge()
+}
+
+// losePowerAmidMoves brings some machines back on old disks, and reports whether a drain was indeed under way.
+func (c *spread) losePowerAmidMoves(old int) (amidMoves bool) {
+	nodes := c.ids("spot", "on-demand")
+	hot := c.locate(c.hot.anyTag())
+	voters := append(cmd(hot.Leader), without(hot.Voters, hot.Leader)...)
+	images := map[string]string{}
+	for _, id := range without(voters, c.ids("on-demand", pairsPool)...)[:old] {
+		images[id] = c.image(id)
+	}
+	time.Sleep(3 * time.Second)
+	drained, held := c.fullerOfPair()
+	c.beginDrain(drained, held)
+	c.do("power-off", nodes...)
+	for id, image := range images {
+		replaceDir(c.t, c.machine(id).Data, image)
+	}
+	c.do("restart", nodes...)
+	c.heal()
+	left := c.replicasAtLastStart(drained)
+	c.t.Logf("%s had %d of its %d replicas at the power loss", drained, left, held)
+	c.cancelDrain(drained)
+	c.awaitStandbys(shards)
+	return left > 0
 }

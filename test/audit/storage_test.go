@@ -45,28 +45,29 @@ func flipMiddleBit(t *testing.T, path string) {
 }
 
 // Blocks go bad under a running node. Its replicas have just arrived, so each is one file, with no unused part.
-// With five spot machines each holds every shard, so the planner has no copy to level, and all that is copied is due to the blocks.
+// The planner moves other voters of every shard meanwhile. The node is alone in its pool and holds every shard, so all that is copied to it is due to the blocks.
 func TestOneBadBlockCostsOneReplica(t *testing.T) {
 	t.Parallel()
 	const bad = 4
-	c := startCluster(t, "--nodes", "5", "--pools", "5", "--replace-after", "1s")
+	c := startCluster(t, append(cmd("--replace-after", "1s"), fleetWithAPair...)...)
 	c.startBallast(20_000).stop()
-	reclaimed := c.ids("pool-1")
+	reclaimed := c.ids("pool-2")
 	survivors := without(c.ids("spot"), reclaimed...)
-	c.reclaim("0s", "pool-1")
+	c.reclaim("0s", "pool-2")
 	await(t, "a replacement that holds replicas", time.Minute, func() bool {
-		added := without(c.ids("pool-1"), reclaimed...)
+		added := without(c.ids("pool-2"), reclaimed...)
 		return len(added) == 1 && c.holdings()[added[0]].Replicas > 0
 	})
 	c.awaitStandbys(shards)
 	victim := c.machine(without(c.ids("spot"), survivors...)[0])
 	// It must vote, or no client would depend on it.
-	c.bounce(3*time.Second, survivors[0])
+	c.bounce(3*time.Second, c.ids("pool-3")[0])
 	c.heal()
 	c.awaitStandbys(shards)
 
 	before := c.holdings()[victim.ID]
 	files, _ := filesBySize(filepath.Join(victim.Data, "replicas", "tables"))
+	stopMoving := c.keepMoving()
 	for _, file := range files[len(files)/2:][:bad] {
 		flipMiddleBit(t, file)
 	}
@@ -79,6 +80,7 @@ func TestOneBadBlockCostsOneReplica(t *testing.T) {
 		now, _ := filesBySize(filepath.Join(victim.Data, "replicas", "tables"))
 		return !slices.ContainsFunc(files[len(files)/2:][:bad], func(file string) bool { return slices.Contains(now, file) })
 	})
+	t.Logf("%d machines were drained meanwhile", stopMoving())
 	c.heal()
 	c.awaitStandbys(shards)
 	after := c.holdings()[victim.ID]
