@@ -35,6 +35,7 @@ func main() {
 	flag.StringVar(&trace.Node, "node", "", "with -trace: only this process, such as m4 or g0")
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
 	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")
+	flag.Uint64Var(&options.Timing, "timing", 0, "play the same faults with another deal of the delays")
 	step := flag.Uint64("step", 1, "run every so many seeds: 8 from seed 8 gives only sieges")
 	until := flag.String("until", "", "end a sweep once a check with this text in its name has failed")
 	var storms stormFlags

@@ -18,6 +18,8 @@ import (
 
 var plant = flag.Bool("plant", false, "build and run each mutant")
 
+var timing = flag.String("timing", "0", "give the simulation another deal of its delays, to see whether a mutant is caught by luck")
+
 const (
 	// maxSeeds is how many seeds a mutant may survive.
 	maxSeeds = "1000"
@@ -126,12 +128,15 @@ func (b bug) run(t *testing.T, program, dir string, flags ...string) ([]byte, er
 
 // simulate runs cmd/detsim.
 func (b bug) simulate(t *testing.T, flags ...string) ([]byte, error) {
-	return b.run(t, b.program(t, "../../cmd/detsim", "build"), ".", flags...)
+	return b.run(t, b.program(t, "../../cmd/detsim", "build"), ".", append(flags, "-timing", *timing)...)
 }
 
 // test runs the tests of a package under internal/ that match a pattern.
 func (b bug) test(t *testing.T, pkg, pattern string, flags ...string) ([]byte, error) {
 	dir := "../../internal/" + pkg
+	if pkg == "lab/detsim" {
+		flags = append(flags, "-timing", *timing)
+	}
 	return b.run(t, b.program(t, dir, "test", "-c", "-vet=off"), dir, append([]string{"-test.timeout=10m", "-test.run", pattern}, flags...)...)
 }
 

@@ -39,5 +39,5 @@ func TestHiddenTokenMutant(t *testing.T) {
 
 func TestOutgrownTokenMutant(t *testing.T) {
 	t.Parallel()
-	catcher{"redis/conn", "^TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace$", "format 7"}.catch(t, edit{"redis/command/once.go", "if o.hidden() {", "if false {"})
+	catcher{"redis/conn", "^TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace$", "took 0 values"}.catch(t, edit{"redis/command/once.go", "if o.hidden() {", "if false {"})
 }

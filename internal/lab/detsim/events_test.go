@@ -95,7 +95,7 @@ func (t *timeouts) checkPromptness() {
 }
 
 func TestEventsThatCannotLeaveHoldUpNoWriteAndFillNoNode(t *testing.T) {
-	s := &depot{world: newWorld(1, Options{}), fronts: map[*process]*front{}}
+	s := &depot{world: newWorld(1, traced()), fronts: map[*process]*front{}}
 	s.judged(t, func() {
 		s.setup = s.drawSetup()
 		s.setup.profile, s.setup.clients, s.setup.shards, s.quiet = mixed, 0, 6, true

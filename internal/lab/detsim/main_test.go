@@ -12,11 +12,15 @@ var allSeeds = flag.Bool("all-seeds", false, "play every seed and case of each t
 
 var trace = flag.String("events", "", `write the events of a directed test: "some", or "all" with the messages`)
 
+var timing = flag.Uint64("timing", 0, "play another deal of the delays, to see whether a test relies on luck")
+
+// traced returns the options that the flags ask for.
 func traced() Options {
-	if *trace == "" {
-		return Options{}
+	options := Options{Timing: *timing}
+	if *trace != "" {
+		options.Trace = Trace{To: os.Stdout, Messages: *trace == "all"}
 	}
-	return Options{Trace: Trace{To: os.Stdout, Messages: *trace == "all"}}
+	return options
 }
 
 func TestMain(m *testing.M) {

@@ -137,7 +137,7 @@ func TestWaitersAndSubscribersFollowSplits(t *testing.T) {
 	for seed := range max(*waiterSeeds, 2*seeds(10)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &depot{world: newWorld(seed, Options{}), fronts: map[*process]*front{}}
+			s := &depot{world: newWorld(seed, traced()), fronts: map[*process]*front{}}
 			s.struck = func() {
 				tags := slices.Concat(depotQueues, []string{"(exchange 0)", "(exchange 1)"})
 				atRoot := func(tag string) bool { return s.shardOf(tag) < cluster.ShardID(s.spec.Shards) }

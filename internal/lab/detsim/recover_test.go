@@ -32,7 +32,7 @@ func playOnEachSeed(t *testing.T, hazard string, story func(w *world)) {
 		return nil
 	}
 	for seed := range uint64(4) {
-		w := newWorld(seed, Options{})
+		w := newWorld(seed, traced())
 		if f := play(w); f != nil {
 			t.Errorf("seed %d: %s\n%s", seed, f.Check, f.Detail)
 		} else if w.reached[hazard] == 0 {

@@ -479,7 +479,7 @@ func TestASlowLastStepGivesWayToWrites(t *testing.T) {
 
 func TestAChildsEventsDoNotPassItsParents(t *testing.T) {
 	t.Parallel()
-	s := &depot{world: newWorld(1, Options{}), fronts: map[*process]*front{}}
+	s := &depot{world: newWorld(1, traced()), fronts: map[*process]*front{}}
 	s.judged(t, func() {
 		const roots = 6
 		s.setup = s.drawSetup()

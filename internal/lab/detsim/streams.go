@@ -2,6 +2,7 @@ package detsim
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -47,12 +48,13 @@ func (s *stream) fork() stream {
 // streams are all those of a run. As a rand.Source it draws from the current one.
 type streams struct {
 	runSeed uint64
+	timing  uint64
 	named   map[string]*stream
 	current *stream
 }
 
-func newStreams(seed uint64) streams {
-	s := streams{runSeed: seed, named: map[string]*stream{}}
+func newStreams(seed, timing uint64) streams {
+	s := streams{runSeed: seed, timing: timing, named: map[string]*stream{}}
 	s.beginPhase("setup")
 	return s
 }
@@ -68,6 +70,14 @@ func (s *streams) streamOf(words ...string) *stream {
 		s.named[name] = &made
 	}
 	return s.named[name]
+}
+
+// delaysOf is streamOf for a stream that Options.Timing changes.
+func (s *streams) delaysOf(words ...string) *stream {
+	if s.timing != 0 {
+		words = append(words, strconv.FormatUint(s.timing, 10))
+	}
+	return s.streamOf(words...)
 }
 
 // beginPhase gives the run's script a new stream.

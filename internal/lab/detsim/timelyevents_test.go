@@ -12,7 +12,7 @@ import (
 
 func inCalmDepot(t *testing.T, shards int, play func(*depot)) {
 	t.Parallel()
-	s := &depot{world: newWorld(1, Options{}), fronts: map[*process]*front{}}
+	s := &depot{world: newWorld(1, traced()), fronts: map[*process]*front{}}
 	s.judged(t, func() {
 		s.setup = s.drawSetup()
 		s.setup.profile, s.setup.clients, s.setup.shards, s.quiet = mixed, 0, shards, true

@@ -25,7 +25,7 @@ func TestWaitersAndSubscribersUnderFaults(t *testing.T) {
 	for seed := range max(*waiterSeeds, 3*seeds(10)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &depot{world: newWorld(seed, Options{}), fronts: map[*process]*front{}, deaf: seed%3 == 2}
+			s := &depot{world: newWorld(seed, traced()), fronts: map[*process]*front{}, deaf: seed%3 == 2}
 			s.judged(t, s.play)
 			t.Logf("%d jobs, %d messages heard", len(s.jobs), s.heard)
 		})

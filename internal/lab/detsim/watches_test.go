@@ -13,7 +13,7 @@ import (
 func withIdleConsumers(t *testing.T, story func(s *depot, leader *machine)) {
 	t.Parallel()
 	for seed := range seeds(10) {
-		s := &depot{world: newWorld(seed, Options{}), fronts: map[*process]*front{}}
+		s := &depot{world: newWorld(seed, traced()), fronts: map[*process]*front{}}
 		s.judged(t, func() {
 			s.setup = s.drawSetup()
 			s.setup.profile, s.setup.clients = mixed, 0
