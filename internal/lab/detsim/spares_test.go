@@ -69,8 +69,9 @@ func TestASpareCopyThatGetsNoLogIsMadeAgain(t *testing.T) {
 }
 
 // A copy takes longer than parking leaves before the deadline, and the voter dies just after that.
+// In half of the runs the pool has one machine until that has its copy, so there is no second copy to become the spare.
 func TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		inFleet(t, seed+1, 7, 1, 1, func(w *world) {
 			w.setup.profile, w.setup.onDemand, w.setup.pools = scripted, 0, 7
 			w.foundAndSettle()
@@ -79,7 +80,12 @@ func TestAShardOnOnePoolOutlivesAVoterThatDiesAtOnce(t *testing.T) {
 				s.pass(time.Second)
 				s.rest()
 				w.setup.copyTime = 6 * time.Second
-				s.leaveOnePoolFor(100*time.Millisecond, 3, 0)
+				machines := 3
+				if seed >= 4 {
+					machines = 1
+					s.after(11*time.Second, func() { s.spare(s.machines[len(s.machines)-1]) })
+				}
+				s.leaveOnePoolFor(100*time.Millisecond, machines, 0)
 				s.destroy(s.leader(s.shard))
 				s.mustRecoverWhole(t)
 			})
