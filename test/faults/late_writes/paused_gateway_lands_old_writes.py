@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Clients repeat SET key old, on connections of redis-py that have used one of RQ's keys. Their gateway's machine stands still for 20 s:
+"""Clients repeat SET key old, on RQ's keys, whose writes wait through outages. Their gateway's machine stands still for 20 s:
 its process is stopped, and 0.2 s later its network. A client gives up after 3 s, and closes. 10 s into the pause it confirms
 SET key new through another gateway. Then the machine goes on.
 
 Right: every key stays new. An unanswered write can overwrite a later one only for about 3 s.
-Control: the connections use no key of RQ's. AFTER=80 reads the keys only once the gateway has stopped waiting for lost closes."""
+The gateway keeps such writes for a minute, while it waits for lost closes, so the keys are watched for AFTER (80) s.
+Control: the keys are not RQ's."""
 from market import *
 
 CLIENTS, PAUSE = 20, int(E("PAUSE", 20))
@@ -28,7 +29,7 @@ def story():
     def firewall(rules):
         system("nsenter", "--net=/run/netns/g0", "nft", rules)
     time.sleep(3)
-    other, clients = connect("g1"), {f"cart:{i}": connect("g0") for i in range(CLIENTS)}
+    other, clients = connect("g1"), {f"{'cart' if CONTROL else 'rq:job'}:{i}": connect("g0") for i in range(CLIENTS)}
     for key, client in clients.items():
         save(client, {key: b"first"})
         client.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "queues" if CONTROL else "rq:queues")])
@@ -43,8 +44,12 @@ def story():
     time.sleep(max(began + PAUSE - time.monotonic(), 0))
     firewall("delete table ip cut")
     market.wake("g0")
-    time.sleep(int(E("AFTER", 8)))
-    undone = [key for key in clients if other.insist("GET", key) == b"old"]
+
+    def overwritten():
+        values = {key: other.insist("GET", key) for key in clients}
+        need(set(values.values()) <= {b"old", b"new"}, f"the keys read as {set(values.values())}")
+        return [key for key, value in values.items() if value == b"old"]
+    undone = within(int(E("AFTER", 80)), overwritten, pause=1)
     finding = f"{len(undone)} of {len(clients)} confirmed writes were overwritten by writes that had been sent {PAUSE} s earlier"
     expect(not undone, finding)
     return finding

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All six machines get 30 s of notice, and their replacements start late in it. There is no other fault.
 
-By default three start 15.5 s before the end, on links of 8 Mbit/s, and there are 1,000 shards with 2 MB in all.
+By default three start 9.5 s before the end, on links of 8 Mbit/s, and there are 1,000 shards with 2 MB in all.
 Right (P6, P27): every saved key can be read once the machines have gone, with no `recover`.
 With the argument `writes` there are 400 shards, and six start 18 s before the end, in time for four copies of each.
 Right (P5): no write is refused either.
@@ -12,7 +12,7 @@ from cells import *
 
 WRITES = "writes" in sys.argv
 SHARDS, MB, MBIT, NEW = (int(E(k, v)) for k, v in zip(("SHARDS", "MB", "MBIT", "NEW"), (400, 40, 40, 6) if WRITES else (1000, 2, 8, 3)))
-LEFT = float(E("LEFT", 18 if WRITES else 15.5))
+LEFT = float(E("LEFT", 18 if WRITES else 9.5))
 
 
 def story():
