@@ -25,3 +25,5 @@ The limit was 12/64 of what the node holds, which came to between 7.1 and 12 rep
 
 A sixth spot machine now shares a pool with one of the five, and those two are drained in turn from the spoiling of the blocks until they are mended: 13 times in the first run.
 The damaged node is alone in its pool, so it holds all 64 shards throughout, and the limit stays at 7. It can be the source of those moves.
+
+A model reader who had not written this found the limit and the checks unchanged. The count of drains is only logged, but a drain that fails, or does not end, fails the test.
