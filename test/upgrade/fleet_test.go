@@ -31,10 +31,10 @@ const (
 	patience                 = 2 * time.Minute
 )
 
-// release names one of a fleet's two programs.
+// release names one of a fleet's programs.
 type release string
 
-const older, newer release = "old", "new"
+const tooOld, older, newer release = "too-old", "old", "new"
 
 // fleet is real processes on one loopback address. Nodes 0 and 1 are the seeds.
 type fleet struct {

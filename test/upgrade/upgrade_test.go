@@ -28,35 +28,33 @@ import (
 var upgrade = flag.Bool("upgrade", false, "build other releases, and upgrade clusters")
 
 const (
-	thisTree = "../.."
+	thisTree  = "../.."
+	release08 = "921070433052c1959e4067b71b175b28b2cb253d"
+	release09 = "0165adb7afe51b68dab0694423c6b0d559915141"
 	// mixedFor is several times what the cluster's format takes to rise.
 	mixedFor = 12 * time.Second
 )
 
 func TestUpgradeFromTheLastRelease(t *testing.T) {
-	upgradeFrom(t, "921070433052c1959e4067b71b175b28b2cb253d", cluster.Format6)
-}
-
-func TestUpgradeFromTheOldestFormat(t *testing.T) {
-	upgradeFrom(t, "ce999f941f146b22b521b7b5a073903bd1e217c1", cluster.BuildFormats.Oldest)
-}
-
-// upgradeFrom upgrades a fleet node by node from a released commit, whose format is given.
-func upgradeFrom(t *testing.T, released string, format cluster.Format) {
 	t.Parallel()
 	f := newFleet(t)
-	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", released, ":!deploy").Output()
+	f.buildReleased(older, release09)
+	f.olderIsReleased = true
+	f.build(newer, thisTree)
+	f.upgradeUnderLoad(cluster.BuildFormats.Oldest, cluster.BuildFormats.Newest)
+}
+
+// buildReleased compiles a commit.
+func (f *fleet) buildReleased(r release, commit string) {
+	zipped, err := exec.Command("git", "-C", thisTree, "archive", "--format=zip", commit, ":!deploy").Output()
 	if err != nil {
-		t.Skipf("git does not find that release here (%v): use a clone with the whole history", err)
+		f.Skipf("git does not find that release here (%v): use a clone with the whole history", err)
 	}
 	archive, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	f.check(err)
-	tree := t.TempDir()
+	tree := f.TempDir()
 	f.check(os.CopyFS(tree, archive))
-	f.build(older, tree, "-buildvcs=false")
-	f.olderIsReleased = true
-	f.build(newer, thisTree)
-	f.upgradeUnderLoad(format, cluster.BuildFormats.Newest)
+	f.build(r, tree, "-buildvcs=false", "-trimpath")
 }
 
 func TestUpgradeToALaterRelease(t *testing.T) {

@@ -7,45 +7,8 @@ import "fmt"
 // node's Format has reached that number. Zero, in older records, means one.
 type Format uint16
 
-// Format5 is that of release ce999f9, and the floor. Nodes write nothing older, and work with no machine that does
+// Format7 is that of release 0.9 (0165adb7), and the floor. Nodes write nothing older, and work with no machine that does
 // not read it. What an earlier release stored still opens, and counts as this format from then on.
-const Format5 Format = 5
-
-// Format6 is that of release 92107043. It adds:
-//   - the command ONCE, and the rows that record its tokens
-//   - salvaged copies: their id, their orders and offers, the tail of the log in their state, and the message Carried
-//   - the commands that block, and their watches; pub/sub, and the rows of its exchanges
-//   - keyspace events: their item in entries, their errands, and the rows of alarms
-//   - a date that differs from the running time, and the anchor of a node's clock in its identity
-//   - keys that hold streams
-//   - scripts that carry their user's rights
-//   - the atlas's word on growth, and cells that are added
-//   - packed reports
-//   - shards that are shut while they follow another server
-//   - splits: the depth in configurations, requests and routes, and tables that several shards share
-//   - commands across shards that run beside their data, and scripts that use undeclared tags
-//   - commits and acknowledgements that go by way of a relay
-//   - trains: the steps from Try on, those that ride on others, the command _peek, and rows that name staged values
-//   - polls that one voter carries to two others
-const Format6 Format = 6
-
-// Format7 is the first format that release 92107043 does not read. Whatever that release would
-// refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
-//
-//   - the allowance of the command _page
-//   - an exchange's place within one entry's keyspace events
-//   - the count of writes and the mark of death in a listener's bell, an exchange's row for dropped events, and the command _unsent
-//   - the turn of a published message, in its command and in its exchange's log
-//   - the messages Sequel and Pledge, and the orders that ask for a pledge
-//   - a configuration's absent nodes and owed write
-//   - transactions that carry each script's source once, and those that pin streams
-//   - the command _recovery, the atlas's nameplates and unmet machines, restores of some hashes by the nodes, and the refusal of older programs' backups and restores
-//   - restores' leases, and tokens whose replies are withheld: the commands _lease, _runner, _doubt and _vouch. The command _refilled, and its row
-//   - the record of a cut-over, and the command _cutover
-//   - hollow replicas that keep their rows as relics
-//   - a configuration's revivals, a message's era and history, and the atlas's verdicts on them and its word that none has gone unlisted
-//   - appends to a spare copy, and orders of salvages that are repeated seldom
-//   - cells that say that they are in need, the ties between their clocks and the item for those in entries, and shards that move between founded cells
 const Format7 Format = 7
 
 // Format8 is the first format that release 0.9 (0165adb7) does not read. Whatever that release would
@@ -101,12 +64,19 @@ func (f Formats) Check(a Atlas) error {
 	return nil
 }
 
-// CheckPeer says why a release with this range cannot run beside a machine. The first release names
-// no formats, and is refused when it connects.
-func (f Formats) CheckPeer(m *Machine) error {
-	if newest := m.Formats.Newest; newest != 0 && newest < f.Oldest {
-		return fmt.Errorf("%s at %s reads only up to format %d, and this release needs %d: first upgrade every node to a release "+
-			"that has both, or stop all the old nodes before starting this release", m.Name, m.Addr, newest, f.Oldest)
+// wayThrough is how a cluster that is below the floor reaches this release.
+const wayThrough = "first upgrade every node to release 0.9 and wait until spotkv_node_format is 7, " +
+	"or stop all the nodes and start them all with this release"
+
+// CheckPeer says why a release with this range cannot run beside a machine, in a cluster that requires some format.
+// The first release names no formats, and is refused when it connects.
+func (f Formats) CheckPeer(m *Machine, required Format) error {
+	switch {
+	case m.Formats.Newest == 0:
+	case m.Formats.Newest < f.Oldest:
+		return fmt.Errorf("%s at %s reads only up to format %d, and this release needs %d: %s", m.Name, m.Addr, m.Formats.Newest, f.Oldest, wayThrough)
+	case max(m.Formats.Oldest, required) < f.Oldest: // it would let in a machine that misreads what this release writes
+		return fmt.Errorf("%s at %s still works in format %d, and this release needs %d: %s", m.Name, m.Addr, max(m.Formats.Oldest, required), f.Oldest, wayThrough)
 	}
 	return nil
 }

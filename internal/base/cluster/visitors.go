@@ -18,5 +18,5 @@ const ownedMask, ownedBits = 1<<63 | 3, 1 << 63
 // NewOwnedID makes the id of a gateway or command of a digest of what only that process knows.
 func NewOwnedID(digest uint64) NodeID { return NodeID(digest&^ownedMask | ownedBits) }
 
-// IsOwned reports whether NewOwnedID can return the id.
+// IsOwned reports whether NewOwnedID can return the id. That tells a gateway or command of release 0.9 or later from an older one.
 func (id NodeID) IsOwned() bool { return id&ownedMask == ownedBits }

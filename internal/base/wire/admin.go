@@ -153,7 +153,7 @@ type Rebuild struct {
 	Unseen cluster.ReplicaID `cbor:",omitempty"`
 	// Depth is the greatest that the shard is known to have reached. A replica from before then is split first.
 	Depth cluster.Depth `cbor:",omitempty"`
-	// KnowsSplits is not set by release 0.7, which could rebuild a shard over its children.
+	// KnowsSplits is always set, since a node of release 0.9 requires it.
 	KnowsSplits bool `cbor:",omitempty"`
 	// Notifying, if set, replaces the shard's.
 	Notifying *eval.Notifying `cbor:",omitempty"`

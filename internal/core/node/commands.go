@@ -56,9 +56,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 	case *wire.Inspect:
 		n.inspect(from, c)
 	case *wire.Rebuild:
-		if _, set := n.cells.atlas.Growth(); set != 0 && !c.KnowsSplits {
-			n.done(from, c.Replica.Shard, errors.New("this cluster's shards may have split: use the release that the nodes run"))
-		} else if err := n.host.Rebuild(c); !errors.Is(err, replica.ErrRebuilding) {
+		if err := n.host.Rebuild(c); !errors.Is(err, replica.ErrRebuilding) {
 			n.env.Log.Warn("rebuild of a shard", "shard", c.Replica.Shard, "error", err)
 			n.done(from, c.Replica.Shard, err)
 		}

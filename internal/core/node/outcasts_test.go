@@ -285,3 +285,25 @@ func TestTheLatestWordOnStandbysHoldsInEveryCell(t *testing.T) {
 		t.Error("a later word does not turn them on again")
 	}
 }
+
+// Release 0.9 lets a machine of 0.8 in until the cluster requires format 7. The upgraded node's disk is from before that.
+func TestANodeRunsBesideTheLastReleaseOnlyOnceThatIsAtTheFloor(t *testing.T) {
+	for format, stops := range map[cluster.Format]bool{cluster.Format7 - 1: true, cluster.Format7: false} {
+		w, table := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0), citizen(4, 0)}
+		for i := range table {
+			table[i].Formats = cluster.Formats{Oldest: 5, Newest: cluster.Format7}
+		}
+		table[3].OnDemand, table[3].Formats.Newest = true, format // it is away
+		w.start(table[1], table, atlasOf(format, table))
+		w.start(table[2], table, atlasOf(format, table))
+		w.pass(5 * time.Second)
+		upgraded := w.start(citizen(1, 0), table, atlasOf(cluster.Format7-1, table))
+		w.pass(10 * time.Second)
+		if err := upgraded.Err(); (err != nil) != stops || (stops && !strings.Contains(err.Error(), "still works in format 6")) {
+			t.Errorf("at format %d: %v", format, err)
+		}
+		if !stops && upgraded.roster.Get(2).Silent() {
+			t.Error("it ignores the others")
+		}
+	}
+}

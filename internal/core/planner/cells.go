@@ -48,7 +48,7 @@ func Found(spec cluster.Spec, machines []cluster.Machine) error {
 // CheckFounders refuses machines of a release that this one cannot run beside.
 func CheckFounders(machines []cluster.Machine) error {
 	for i := range machines {
-		if err := cluster.BuildFormats.CheckPeer(&machines[i]); err != nil {
+		if err := cluster.BuildFormats.CheckPeer(&machines[i], cluster.BuildFormats.Oldest); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,7 @@ type entrance struct {
 
 // receive gives the node a frame, unless that could take it into a cluster that it was not meant for.
 func (l *life) receive(f *wire.Frame) {
+	l.node.RefuseOldProgram(f)
 	switch e := &l.entrance; {
 	case l.node.Spec().ID != 0 || f.Cluster == 0 || f.Cluster == e.cluster:
 		l.node.Receive(f)
