@@ -18,9 +18,11 @@ import (
 )
 
 // Each directory under testdata/formats was written by a release: the data
-// directories of a cluster that was killed, and a backup of it. Each node has a pool
+// directories of a cluster that was killed, and a backup of it. From 0.9 on there is a stopped cluster too. Each node has a pool
 // of its own, and from 0.3 (19472a2) on there is a sixth, for standbys. Every later release must read them all.
 const formatsDir = "testdata/formats"
+
+const killedDisks, stoppedDisks = "nodes.zip", "stopped.zip"
 
 // keyspaceOf waits for each request to a cluster.
 func keyspaceOf(c backup.Cluster) command.Keyspace {
@@ -97,29 +99,35 @@ func TestEveryReleasesFilesStillOpen(t *testing.T) {
 			}
 			checkSample(t, keyspaceOf(target), release.Name())
 		})
-		t.Run(release.Name()+"/nodes", func(t *testing.T) {
-			disks := unzip(t, filepath.Join(dir, "nodes.zip"))
-			nodes, err := os.ReadDir(disks)
-			if err != nil {
-				t.Fatal(err)
-			}
-			r := revive(t, disks, len(nodes), len(nodes), manifest.Finished.Add(time.Hour))
-			checkSample(t, keyspaceOf(r), release.Name())
-			replicas := make(chan int)
-			r.post(func() {
-				count := 0
-				for _, n := range r.nodes {
-					count += len(n.Replicas())
+		archives, err := filepath.Glob(filepath.Join(dir, "*.zip"))
+		if err != nil || len(archives) == 0 {
+			t.Fatalf("%s has no disks: %v", dir, err)
+		}
+		for _, archive := range archives {
+			t.Run(release.Name()+"/"+filepath.Base(archive), func(t *testing.T) {
+				disks := unzip(t, archive)
+				nodes, err := os.ReadDir(disks)
+				if err != nil {
+					t.Fatal(err)
 				}
-				replicas <- count
+				r := revive(t, disks, len(nodes), len(nodes), manifest.Finished.Add(time.Hour))
+				checkSample(t, keyspaceOf(r), release.Name())
+				replicas := make(chan int)
+				r.post(func() {
+					count := 0
+					for _, n := range r.nodes {
+						count += len(n.Replicas())
+					}
+					replicas <- count
+				})
+				if got, want := <-replicas, sampleShards*len(nodes); got != want {
+					t.Errorf("the nodes have %d voters and standbys, and had %d", got, want)
+				}
+				if r.copies.Load() > 0 {
+					t.Error("a node wanted a copy, though it should find all that it needs on its own disk")
+				}
 			})
-			if got, want := <-replicas, sampleShards*len(nodes); got != want {
-				t.Errorf("the nodes have %d voters and standbys, and had %d", got, want)
-			}
-			if r.copies.Load() > 0 {
-				t.Error("a node wanted a copy, though it should find all that it needs on its own disk")
-			}
-		})
+		}
 	}
 }
 

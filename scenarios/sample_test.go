@@ -11,7 +11,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,25 +32,68 @@ func TestWriteSample(t *testing.T) {
 	if *sampleName == "" {
 		t.Skip("only with -write-sample NAME")
 	}
-	s, program := &simulation{T: t}, cmp.Or(*sampleProgram, binary)
-	disks, out := t.TempDir(), filepath.Join(formatsDir, filepath.Base(*sampleName))
+	s, out := &simulation{T: t}, filepath.Join(formatsDir, filepath.Base(*sampleName))
 	s.must(os.RemoveAll(out))
-	seed, kill := s.startSampleNodes(program, disks)
-	operate := func(args ...string) {
-		if text, err := exec.Command(program, append(args, "--seed", seed)...).CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", args[0], err, text)
-		}
+
+	killed := s.foundSampleCluster()
+	killed.fill()
+	killed.operate("backup", "--to", filepath.Join(out, "backup"))
+	time.Sleep(time.Second) // for the slowest followers
+	killed.end(syscall.SIGKILL)
+	killed.archive(filepath.Join(out, killedDisks))
+	for i := range sampleNodes {
+		checkWhereKeysAre(t, killed.disks, i)
 	}
-	operate("init", "--shards", fmt.Sprint(sampleShards), "--machines", fmt.Sprint(sampleNodes))
-	operate("wait", "--standbys")
-	session, err := dispatch.Dial(t.Context(), dispatch.Options{Seeds: []string{seed}, Hold: patience})
-	s.must(err)
+
+	stopped := s.foundSampleCluster()
+	stopped.fill()
+	stopped.end(syscall.SIGUSR1)
+	stopped.archive(filepath.Join(out, stoppedDisks))
+}
+
+// sampleCluster is real nodes of the program that a sample is written with.
+type sampleCluster struct {
+	*simulation
+	program, disks, seed string
+	processes            []*exec.Cmd
+}
+
+func (c *sampleCluster) operate(args ...string) {
+	if text, err := exec.Command(c.program, append(args, "--seed", c.seed)...).CombinedOutput(); err != nil {
+		c.Fatalf("%s: %v\n%s", args[0], err, text)
+	}
+}
+
+// end sends all the processes a signal, and waits for them.
+func (c *sampleCluster) end(signal syscall.Signal) {
+	for _, cmd := range c.processes {
+		_ = cmd.Process.Signal(signal)
+	}
+	for _, cmd := range c.processes {
+		_ = cmd.Wait()
+	}
+	c.processes = nil
+}
+
+func (c *sampleCluster) archive(path string) {
+	var archive bytes.Buffer
+	w := zip.NewWriter(&archive)
+	c.must(errors.Join(w.AddFS(os.DirFS(c.disks)), w.Close()))
+	c.must(os.MkdirAll(filepath.Dir(path), 0o755))
+	c.must(os.WriteFile(path, archive.Bytes(), 0o644))
+}
+
+// fill writes the keys of a sample.
+func (c *sampleCluster) fill() {
+	t := c.T
+	session, err := dispatch.Dial(t.Context(), dispatch.Options{Seeds: []string{c.seed}, Hold: patience})
+	c.must(err)
 	defer session.Close()
 	k := keyspaceOf(session)
 
 	writeSampleKeys(t, k, inRows)
 	_, err = k.LoadScript([]byte(sampleScript))
-	s.must(err)
+	c.must(err)
 	runOn(t, k, "set", "deleted in the log", "x")
 	time.Sleep(time.Second) // a checkpoint takes only what a follower knows to be committed
 	// A node with the least memory makes a checkpoint after 2 MiB of log, and another once that much is deleted.
@@ -57,47 +102,43 @@ func TestWriteSample(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	writeSampleKeys(t, k, inLog)
 	runOn(t, k, "del", "deleted in the log")
-	operate("backup", "--to", filepath.Join(out, "backup"))
-	time.Sleep(time.Second) // for the slowest followers
-	kill()
-
-	var archive bytes.Buffer
-	w := zip.NewWriter(&archive)
-	s.must(errors.Join(w.AddFS(os.DirFS(disks)), w.Close()))
-	s.must(os.WriteFile(filepath.Join(out, "nodes.zip"), archive.Bytes(), 0o644))
-	for i := range sampleNodes {
-		checkWhereKeysAre(t, disks, i)
-	}
 }
 
-func (s *simulation) startSampleNodes(program, disks string) (seed string, kill func()) {
-	var nodes []*exec.Cmd
-	kill = func() {
-		for _, cmd := range nodes {
-			_ = cmd.Process.Kill()
-			_ = cmd.Wait()
-		}
-	}
-	s.Cleanup(kill)
-	log, err := os.Create(filepath.Join(s.TempDir(), "log"))
-	s.must(err)
-	defer log.Close()
+func (s *simulation) foundSampleCluster() *sampleCluster {
+	c := &sampleCluster{simulation: s, program: cmp.Or(*sampleProgram, binary), disks: s.TempDir()}
+	s.Cleanup(func() { c.end(syscall.SIGKILL) })
 	for i := range sampleNodes {
 		m := sampleMachine(i, sampleNodes)
-		cmd := exec.Command(program, "node", "--dir", filepath.Join(disks, m.Name), "--listen", "127.0.0.1:0",
+		addr := c.start("node", "--dir", filepath.Join(c.disks, m.Name),
 			"--name", m.Name, "--pool", string(m.Pool), "--zone", string(m.Zone), "--memory-mb", "64")
-		if cmd.Stderr = log; seed != "" {
-			cmd.Args = append(cmd.Args, "--seed", seed)
-		}
-		s.must(cmd.Start())
-		nodes = append(nodes, cmd)
-		s.until("the seed listens", func() bool {
-			text, _ := os.ReadFile(log.Name())
-			seed = string(regexp.MustCompile(`127\.0\.0\.1:[1-9]\d*`).Find(text))
-			return seed != ""
-		})
+		c.seed = cmp.Or(c.seed, addr)
 	}
-	return seed, kill
+	c.operate("init", "--shards", fmt.Sprint(sampleShards), "--machines", fmt.Sprint(sampleNodes))
+	c.operate("wait", "--standbys")
+	return c
+}
+
+// start runs a node or a gateway, and returns its address.
+func (c *sampleCluster) start(args ...string) (addr string) {
+	log, err := os.Create(filepath.Join(c.TempDir(), "log"))
+	c.must(err)
+	defer log.Close()
+	cmd := exec.Command(c.program, append(args, "--listen", "127.0.0.1:0")...)
+	cmd.Stderr = log
+	if c.seed != "" {
+		cmd.Args = append(cmd.Args, "--seed", c.seed)
+	}
+	c.must(cmd.Start())
+	c.processes = append(c.processes, cmd)
+	c.until("it listens", func() bool {
+		text, _ := os.ReadFile(log.Name())
+		found := regexp.MustCompile(`127\.0\.0\.1:[1-9]\d*`).FindAllString(string(text), -1)
+		if i := slices.IndexFunc(found, func(a string) bool { return a != c.seed }); i >= 0 {
+			addr = found[i]
+		}
+		return addr != ""
+	})
+	return addr
 }
 
 func writeSampleKeys(t *testing.T, k command.Keyspace, part string) {

@@ -2,7 +2,7 @@
 """Bursts of plain reads and writes, of mixed sizes and more than the caches hold, go through three gateways while the busiest voters fail in turn.
 
 Right: every read gives a whole and current value of its own key, and all shards are healthy afterwards.
-TICK is always, never, or mixed for a draw at each start. UPGRADE=1 begins on PREVIOUS_SPOTKV, and one gateway stays on it. The control has no faults.
+TICK is always, never, or mixed for a draw at each start. UPGRADE=1 begins on LAST_SPOTKV, and one gateway stays on it. The control has no faults.
 """
 from market import *
 
@@ -45,8 +45,8 @@ def fault(m, kind, name):
 
 
 def story():
-    need(not E("UPGRADE") or E("PREVIOUS_SPOTKV"), "PREVIOUS_SPOTKV must name the last release")
-    m = Ticking(dict.fromkeys(("a1", "a2", "b1", "b2", "c1", "c2"), 1), 12, on_demand=1, gateways=3, binary=E("UPGRADE") and E("PREVIOUS_SPOTKV"), flags=("--memory-mb", 64))
+    need(not E("UPGRADE") or E("LAST_SPOTKV"), "LAST_SPOTKV must name the last release")
+    m = Ticking(dict.fromkeys(("a1", "a2", "b1", "b2", "c1", "c2"), 1), 12, on_demand=1, gateways=3, binary=E("UPGRADE") and E("LAST_SPOTKV"), flags=("--memory-mb", 64))
     os.environ["SPOT_LOAD"] = m.path("plain_load")
     system("go", "build", "-o", m.path("plain_load"), os.path.join(HERE, "testdata", "plain_load.go"))
     m.traffic()

@@ -15,7 +15,7 @@ from ledgers import PIPELINES, Bank
 from lib import *
 
 MODES, SECONDS = [] if CONTROL else os.environ.get("MODE", "gateways,leaders,backups").split(","), int(os.environ.get("SECONDS_", 30))
-NEW, OLD = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
+NEW, OLD = lib._binary, shutil.which(os.environ.get("LAST_SPOTKV", ""))
 SHARDS, GATEWAYS, CELLS = 96, int(os.environ.get("GATEWAYS", 4)), int(os.environ.get("CELLS", 1))
 
 
@@ -25,7 +25,7 @@ class Troubles:
         self.ports, self.numbers = [free_port() for _ in range(GATEWAYS)], iter(range(1, 1000))
         self.over, self.starting, self.killed_at, self.taken, self.failures = threading.Event(), threading.Lock(), [], [], []
         self.old_gateways, self.risen = (1, 3) if "upgrade" in MODES else (), "upgrade" not in MODES
-        need(OLD or not self.old_gateways, "PREVIOUS_SPOTKV must name the release ce999f9")
+        need(OLD or not self.old_gateways, "LAST_SPOTKV must name the last release")
         lib._binary = OLD if self.old_gateways else NEW
         self.add(7 * CELLS)
         self.fleet.found(SHARDS, "--cells", CELLS)
@@ -171,7 +171,7 @@ class Troubles:
                 self.fleet.restart(name)
             self.heal()
         for g in set(range(GATEWAYS)) - set(self.old_gateways):
-            expect(within(60, lambda: Client(self.ports[g])("ONCE", g, "SET", "risen", 1) == "OK"), "the format did not rise")
+            expect(within(60, lambda: format_of(Client(self.ports[g])) >= 8), "the format did not rise")
         self.note("the format rose")
         self.risen = True
         time.sleep(15)

@@ -19,15 +19,7 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 	f.buildReleased(tooOld, release08)
 	f.buildReleased(older, release09)
 	f.build(newer, thisTree)
-	for i := range 6 {
-		f.start(i, tooOld)
-	}
-	f.start(oldGateway, tooOld)
-	f.operate(tooOld, "init", "--shards", "4", "--machines", "6")
-	f.operate(tooOld, "wait", "--steady", "1s")
-	f.awaitLog(oldGateway, "gateway ready")
-	old := f.client(oldGateway)
-	f.check(old.Set(t.Context(), "n", 1, 0).Err())
+	old := f.foundTooOld()
 
 	t.Log("beside nodes of 0.8")
 	f.refuseOutOfTurn(2, "reads only up to format 6")
@@ -67,11 +59,7 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 			t.Errorf("spotkv %v ended with %v:\n%s", args, err, out)
 		}
 	}
-	f.start(newGateway, newer)
-	f.awaitLog(newGateway, "gateway ready")
-	if got := fmt.Sprint(f.client(newGateway).MGet(t.Context(), "n", "a", "b", "c").Result()); got != "[1 <nil> <nil> <nil>] <nil>" {
-		t.Errorf("the keys are %s", got)
-	}
+	f.wantKeysUnchanged()
 
 	t.Log("a node of 0.8")
 	f.start(6, tooOld)
@@ -94,4 +82,44 @@ func (f *fleet) client(gateway int) *redis.Client {
 	c := redis.NewClient(&redis.Options{Addr: f.addr(gateway), MaxRetries: -1, ReadTimeout: patience})
 	f.Cleanup(func() { c.Close() })
 	return c
+}
+
+func TestAStoppedFleetFromBelowTheFloorStartsOnThisRelease(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.buildReleased(tooOld, release08)
+	f.build(newer, thisTree)
+	f.foundTooOld()
+	for _, i := range f.nodes() {
+		f.stop(i)
+	}
+	for i := range 6 {
+		f.start(i, newer)
+	}
+	f.operate(newer, "wait", "--steady", "1s")
+	f.awaitFormat(cluster.BuildFormats.Newest)
+	f.wantKeysUnchanged()
+}
+
+// foundTooOld starts a cluster of 0.8 with one key, and returns a client of its gateway.
+func (f *fleet) foundTooOld() *redis.Client {
+	for i := range 6 {
+		f.start(i, tooOld)
+	}
+	f.start(oldGateway, tooOld)
+	f.operate(tooOld, "init", "--shards", "4", "--machines", "6")
+	f.operate(tooOld, "wait", "--steady", "1s")
+	f.awaitLog(oldGateway, "gateway ready")
+	old := f.client(oldGateway)
+	f.check(old.Set(f.Context(), "n", 1, 0).Err())
+	return old
+}
+
+func (f *fleet) wantKeysUnchanged() {
+	f.Helper()
+	f.start(newGateway, newer)
+	f.awaitLog(newGateway, "gateway ready")
+	if got := fmt.Sprint(f.client(newGateway).MGet(f.Context(), "n", "a", "b", "c").Result()); got != "[1 <nil> <nil> <nil>] <nil>" {
+		f.Errorf("the keys are %s", got)
+	}
 }

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""Six machines of release 0.8 are imaged, and then upgraded one by one. They are drained into six others, and every key is overwritten.
+"""Six machines of the last release are imaged, and then upgraded one by one. They are drained into six others, and every key is overwritten.
 The images are started behind a cut, with the release that they had, and no client touches them. One is stopped by SIGTERM, and then all are switched off.
 The cut heals, and five of them are started with this release and live seeds.
 Every true voter runs and answers throughout, and none of the imaged machines is a member any longer.
 
 Right: 30 s after the cluster has reached them, every gateway serves the values that the true shards confirmed.
 If the status says that there are two histories, that holds once the images are stopped, and no wrong value is read before.
-Control: the images are taken just after the upgrade. LAST_SPOTKV names the release 92107043.
+Control: the images are taken just after the upgrade. LAST_SPOTKV names the last release.
 """
 import lib
 from cells import *
@@ -40,7 +40,7 @@ def story():
     m.kill("g0")
     m.gate("g1")
     m.gates = ["g1"]
-    need(within(30, lambda: format_of(m.client("g1")) >= 7), "the upgrade did not finish")
+    need(within(30, lambda: format_of(m.client("g1")) >= 8), "the upgrade did not finish")
     if CONTROL:
         take_images()
     new = [m.add(pool) for pool in POOLS]

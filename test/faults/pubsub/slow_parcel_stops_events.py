@@ -3,7 +3,7 @@
 
 Right: the listener gets their events and that of a later SET, or is disconnected.
 Control (CONTROL=1): the same keys are written 100 at a time, each lot once the last has been heard.
-PATTERN, PATTERNS and KEYS change the sizes. With MIXED=1 one node is LAST_SPOTKV, so the cluster stays at format 6.
+PATTERN, PATTERNS and KEYS change the sizes. With MIXED=1 one node runs the last release (LAST_SPOTKV).
 """
 import os
 import threading

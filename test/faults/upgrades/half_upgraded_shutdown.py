@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three of six nodes still run release 0.7 (PREVIOUS_SPOTKV), or with OLD=LAST_SPOTKV 0.8. All get SIGTERM, GAP (0.3) s apart, and their machines reboot.
+"""Three of six nodes still run the last release (LAST_SPOTKV). All get SIGTERM, GAP (0.3) s apart, and their machines reboot.
 The last to get it is an upgraded one, or with LAST=old one of the others.
 
 Right: within 30 s every saved key can be read, with nothing from the operator.
@@ -13,7 +13,7 @@ from lib import *
 
 def story():
     mount("-t", "tmpfs", "tmpfs", "/dev/shm")
-    new, old = lib._binary, os.environ.get(os.environ.get("OLD", "PREVIOUS_SPOTKV"))
+    new, old = lib._binary, os.environ.get("LAST_SPOTKV")
     need(old, "the earlier release is not named")
     fleet, lib._binary = Fleet(memory_mb=128), old
     releases = dict(zip(fleet.spot(range(1, 7)), [new, old] * 3))

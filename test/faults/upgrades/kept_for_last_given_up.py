@@ -1,18 +1,18 @@
 #!/usr/bin/env python3
-"""The on-demand machine that is kept for last goes down early in an upgrade from ce999f9, while a node of that release still plans.
+"""The on-demand machine that is kept for last goes down early in an upgrade from the last release, while a node of that release still plans.
 
 It is stopped with SIGUSR1, as the manual says. 75 s later the operator restarts the other nodes with the new release.
 
 Right: the format stays, so that there is still a way back.
-Control: it is stopped after those restarts. PREVIOUS_SPOTKV names the release ce999f9.
+Control: it is stopped after those restarts. LAST_SPOTKV names the last release.
 """
 import lib
 from lib import *
 
 
 def story():
-    new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
-    need(old, "PREVIOUS_SPOTKV must name the release ce999f9")
+    new, old = lib._binary, shutil.which(os.environ.get("LAST_SPOTKV", ""))
+    need(old, "LAST_SPOTKV must name the last release")
     fleet = Fleet(memory_mb=128)
 
     def stop_last():

@@ -3,15 +3,15 @@
 
 It starts again with the old release, 70 s after its node has ended.
 Right: it rejoins, and another node can go back to the old release too.
-Control: it is stopped with SIGUSR1. PREVIOUS_SPOTKV names the release ce999f9.
+Control: it is stopped with SIGUSR1. LAST_SPOTKV names the last release.
 """
 import lib
 from lib import *
 
 
 def story():
-    new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
-    need(old, "PREVIOUS_SPOTKV must name the earlier release")
+    new, old = lib._binary, shutil.which(os.environ.get("LAST_SPOTKV", ""))
+    need(old, "LAST_SPOTKV must name the earlier release")
     fleet = Fleet()
 
     def restart(name, binary):

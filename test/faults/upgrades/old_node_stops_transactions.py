@@ -3,15 +3,15 @@
 
 That machine is then started once more, still with the old release. It refuses to run, as it should, and holds no replica.
 Right: the cluster goes on serving. No call fails, neither across tags nor a plain GET or SET.
-The control starts it with the new release. PREVIOUS_SPOTKV names the release ce999f9.
+The control starts it with the new release. LAST_SPOTKV names the last release.
 """
 import lib
 from lib import *
 
 
 def story():
-    new, old = lib._binary, shutil.which(os.environ.get("PREVIOUS_SPOTKV", ""))
-    need(old, "PREVIOUS_SPOTKV must name the release ce999f9")
+    new, old = lib._binary, shutil.which(os.environ.get("LAST_SPOTKV", ""))
+    need(old, "LAST_SPOTKV must name the last release")
     fleet = Fleet()
 
     def start(name, binary):
@@ -31,7 +31,7 @@ def story():
     fleet.send(signal.SIGTERM, last)
     fleet.processes[last].wait(40)
     client = fleet.gateway()
-    need(within(100, lambda: format_of(client) >= 6), "the format did not rise")
+    need(within(100, lambda: format_of(client) >= 8), "the format did not rise")
     time.sleep(6)
 
     across = Load(client.port, [("MSET", f"a{i}", 1, f"b{i}", 1) for i in range(8)], pause=0.002)

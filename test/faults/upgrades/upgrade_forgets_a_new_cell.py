@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cluster of 0.8 (LAST_SPOTKV) has a full cell, and three machines that have begun a second. The first cell is upgraded, node by node.
+"""A cluster of the last release (LAST_SPOTKV) has a full cell, and three machines that have begun a second. The first cell is upgraded, node by node.
 Before the other three have their turn, the first cell gets 30 s of notice.
 
 Right: the format waits for the last node, the three still run, and they take the shards.
@@ -10,7 +10,7 @@ from cells import *
 
 
 def story():
-    need(E("LAST_SPOTKV"), "LAST_SPOTKV must name release 0.8")
+    need(E("LAST_SPOTKV"), "LAST_SPOTKV must name the last release")
     new, lib._binary = lib._binary, E("LAST_SPOTKV")
     m = Cells(12)
     time.sleep(4)

@@ -36,7 +36,7 @@ def story():
     client = fleet.gateway()
     lost = [key for key, value in values.items() if client.insist("GET", key) != value]
     expect(not lost, f"{len(lost)} keys are lost")
-    expect(within(30, lambda: format_of(client) >= 6), "the format did not rise")
+    expect(within(30, lambda: format_of(client) >= 8), "the format did not rise")
     return "the early node stopped alone, and the whole fleet then kept every key"
 
 
