@@ -87,24 +87,31 @@ func TestTwoPhaseCommitsInOldLogsAreSettled(t *testing.T) {
 	s.must(json.Unmarshal(text, &facts))
 	r := revive(t, unzip(t, filepath.Join(twoPhaseDir, killedDisks)), sampleNodes, sampleNodes, facts.KilledAt.Add(time.Hour))
 
-	// Each open transaction is noted by the last kind of step that some replica had of it.
-	seen := map[wire.TxnID]wire.StepKind{}
-	s.until("the logs are applied, and all their transactions settled", func() bool {
-		open := make(chan int)
-		r.post(func() {
-			count := 0
-			for _, n := range r.nodes {
-				for _, replica := range n.Replicas() {
-					for _, txn := range replica.Transactions().All() {
-						seen[txn.ID] = max(seen[txn.ID], txn.Kind)
-						count++
-					}
+	// At every step, each open transaction is noted by the last kind of step that some replica has of it.
+	seen, settled := map[wire.TxnID]wire.StepKind{}, make(chan struct{})
+	var look func()
+	look = func() {
+		open := 0
+		for _, n := range r.nodes {
+			for _, replica := range n.Replicas() {
+				for _, txn := range replica.Transactions().All() {
+					seen[txn.ID] = max(seen[txn.ID], txn.Kind)
+					open++
 				}
 			}
-			open <- count
-		})
-		return <-open == 0 && len(seen) > 0
-	})
+		}
+		if open == 0 && len(seen) > 0 {
+			close(settled)
+		} else {
+			r.post(look)
+		}
+	}
+	r.post(look)
+	select {
+	case <-settled:
+	case <-time.After(patience):
+		t.Fatal("the logs' transactions were never applied and settled")
+	}
 	kinds := map[wire.StepKind]int{}
 	for _, kind := range seen {
 		kinds[kind]++
@@ -112,7 +119,6 @@ func TestTwoPhaseCommitsInOldLogsAreSettled(t *testing.T) {
 	if kinds[wire.Prepare] == 0 || kinds[wire.Decide] == 0 {
 		t.Errorf("the sample has %d transactions that were only prepared, and %d that were decided", kinds[wire.Prepare], kinds[wire.Decide])
 	}
-	t.Log(kinds)
 
 	k := keyspaceOf(r)
 	for group, confirmed := range facts.Confirmed {

@@ -33,7 +33,9 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 	f.refuseOutOfTurn(2, "still works in format 6|reads only up to format 6")
 
 	t.Log("a disk from before the rise to format 7 is no obstacle")
-	f.restart(5, older)
+	f.stop(5)
+	f.start(5, older)
+	f.awaitLog(5, "(?s)serving node.*serving node")
 	f.awaitFormat(cluster.Format7)
 	f.join(2, newer)
 	for _, i := range []int{0, 1, 3, 4, 5} {

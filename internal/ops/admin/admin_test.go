@@ -78,7 +78,7 @@ var twoCells = cluster.Spec{ID: 1, Shards: 2, Cells: 2}
 func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Control {
 	cell := slices.DeleteFunc(slices.Clone(f.machines), func(m cluster.Machine) bool { return m.Cell != self.Cell || m.ID == f.late })
 	planner := f.planners[self.Cell]
-	atlas := cluster.Atlas{{Contacts: []cluster.Contact{f.machines[0].Contact()}}, {Cell: 1, Contacts: []cluster.Contact{f.machines[5].Contact()}}}
+	atlas := cluster.Atlas{{Stamp: 1, Contacts: []cluster.Contact{f.machines[0].Contact()}}, {Cell: 1, Stamp: 1, Contacts: []cluster.Contact{f.machines[5].Contact()}}}
 	if f.machines[5].Cell != 1 {
 		atlas[1].Contacts[0] = f.machines[6].Contact()
 	}
@@ -124,7 +124,7 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 	}
 	if f.unwritten > 0 {
 		f.unwritten--
-		atlas[1].Required = cluster.Format7
+		atlas[1].Stamp = 0
 	}
 	if !f.added {
 		atlas = atlas[:min(f.spec.Cells, 2)]
