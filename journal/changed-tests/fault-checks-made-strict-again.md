@@ -9,3 +9,13 @@ A [reading of the changed tests](reading-since-0.8.md) found both weaker than th
 
 The second was tried on gateways that were changed to trust a client some seconds after a pause. With 0 and 4 s it found 15 and 18 of 20 writes overwritten.
 With 10 s it found none, also after pauses of 30 and 60 s. So no planted bug is known that only the longer watch catches. Why the closes come through by then was not traced.
+
+## Four checks that gave no verdict
+
+Only their set-ups changed.
+
+| Check | Why it gave none | Now |
+|---|---|---|
+| `cold_reads_ailing` | It waited for 32 healthy shards, but its hashes make them split into 41 | It waits for all that there are |
+| `standbys_undone` | It waited for 16 standbys, but those of the stopped node's shards wait ten minutes for it | It waits for some |
+| `overwrites_fill_disk`, `channels_as_on_valkey` | They ran out of time on a busy machine | They have longer to fill the disks, and to play |
