@@ -57,7 +57,7 @@ var lastCopyMutants = []struct {
 		edit{"core/replica/survivors.go", "if p == nil {\n\t\treturn true", "if p == nil {\n\t\treturn false"}},
 	{"a member that is dropped unheard of is no absentee", []catcher{simulated("TestNoWriteIsSavedPastAMemberThatTheLeaderHasNotHeardOf", "a saved write died")},
 		edit{"core/replica/absentees.go", "(p.Silent() || p.Ailing) {\n\t\t\tnodes", "p != nil && (p.Silent() || p.Ailing) {\n\t\t\tnodes"}},
-	{"a survivor is forgotten once it is dropped", []catcher{simulated("TestNoWriteIsSavedBesideAnAbsentNewCopyAndAnUnfinishedOne", "a saved write died")},
+	{"a survivor is forgotten once it is dropped", []catcher{simulated("TestADroppedSurvivorIsMissedForTheWholeWave", "a saved write died")},
 		edit{"core/replica/survivors.go", "away: absenteeOutlasts(l.r, due)", "away: false"}},
 	{"only those that saw a survivor dropped know of it", []catcher{simulated("TestADroppedSurvivorIsMissedForTheWholeWave", "a saved write died")},
 		edit{"core/replica/absentees.go", "next.Absent = absenteesAfter(r, next)", "next.Absent = nil"}},

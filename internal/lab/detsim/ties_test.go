@@ -66,6 +66,15 @@ func TestMachinesThatMissACallForHelpFetchItsShards(t *testing.T) {
 		s.ensnare(func(_, to *host, f *wire.Frame) bool {
 			return to == &planner.host && slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, ok := c.(*wire.Fetch); return ok })
 		})
+		// They know the other cell's planner, and could in the end copy the shards that it happens to hold.
+		helpers, shards := s.inCell(1), s.owners.ShardsIn(0)
+		s.after(3*time.Second, func() {
+			for _, shard := range shards {
+				if !slices.ContainsFunc(helpers, func(m *machine) bool { return m.replicas[shard] != nil }) {
+					fail("a shard was not fetched at once", "shard %d", shard)
+				}
+			}
+		})
 		s.mustOutlive(s.inCell(0))
 	})
 }
