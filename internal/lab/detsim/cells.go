@@ -69,7 +69,7 @@ func (w *world) replaceOnDemand() {
 func (w *world) vanish(machines ...*machine) {
 	for _, m := range machines {
 		w.crash(m)
-		m.wipe()
+		w.wipe(m)
 		m.gone = true
 	}
 }

@@ -87,7 +87,7 @@ func (w *world) emptyDisk(m *machine) {
 	if w.mayLose(m) {
 		w.note("fault: empty disk", "%s", m.name)
 		w.crash(m)
-		m.wipe()
+		w.wipe(m)
 		w.undoAfter(w.outage(), func() { w.boot(m) })
 	}
 }
