@@ -22,6 +22,10 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 	old := f.foundTooOld()
 
 	t.Log("beside nodes of 0.8")
+	out, err := f.command(t.Context(), newer, "recover").CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "recover with the release that the nodes run") {
+		t.Errorf("recover ended with %v:\n%s", err, out)
+	}
 	f.refuseOutOfTurn(2, "reads only up to format 6")
 	f.start(2, older)
 
@@ -53,7 +57,7 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 	if old.MSet(t.Context(), "n", 5, "a", 5, "b", 5, "c", 5).Err() == nil {
 		t.Error("a transaction was confirmed")
 	}
-	for _, args := range [][]string{{"drain", name(5)}, {"standbys", "off"}, {"backup", "--to", "refused"}} {
+	for _, args := range [][]string{{"drain", name(5)}, {"standbys", "off"}} {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		out, err := f.command(ctx, tooOld, args...).CombinedOutput()
 		cancel()
@@ -61,6 +65,7 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 			t.Errorf("spotkv %v ended with %v:\n%s", args, err, out)
 		}
 	}
+	f.refuseBackup(tooOld, told)
 	f.wantKeysUnchanged()
 
 	t.Log("a node of 0.8")

@@ -133,7 +133,7 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 		f.join(9, newer)
 		f.reclaim(7, func() {})
 		f.operate(newer, "backup", "--to", "upgraded")
-		f.refuseOlderBackup()
+		f.refuseBackup(older, "use the release that the nodes run")
 	})
 	step("the older release says why it cannot go back, and leaves the data alone", to, func() {
 		f.stop(2)
@@ -157,18 +157,18 @@ func (f *fleet) upgradeUnderLoad(from, to cluster.Format) {
 	}
 }
 
-// refuseOlderBackup requires that the nodes say why they give the older release no rows. It would go on asking for minutes.
-func (f *fleet) refuseOlderBackup() {
+// refuseBackup requires that the nodes say why they give an older release no rows. It would go on asking for minutes.
+func (f *fleet) refuseBackup(r release, why string) {
 	f.Helper()
 	ctx, cancel := context.WithTimeout(f.Context(), patience)
 	defer cancel()
-	cmd := f.command(ctx, older, "backup", "--to", "refused")
+	cmd := f.command(ctx, r, "backup", "--to", "refused")
 	out, err := cmd.StderrPipe()
 	cmd.Stdout = cmd.Stderr
 	f.check(errors.Join(err, cmd.Start()))
 	told := false
 	for lines := bufio.NewScanner(out); !told && lines.Scan(); {
-		told = strings.Contains(lines.Text(), "use the release that the nodes run")
+		told = strings.Contains(lines.Text(), why)
 	}
 	cancel()
 	ended := cmd.Wait()

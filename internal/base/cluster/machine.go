@@ -108,7 +108,7 @@ func (m *Machine) Stopping() bool { return m.AtRisk && m.later().Stopping }
 // SetStopping is for the machine's owner.
 func (m *Machine) SetStopping(told bool) { m.editLater(func(l *laterFields) { l.Stopping = told }) }
 
-// OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is. Older releases leave it zero.
+// OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }
 
 // SetDeadline is for the machine's owner.

@@ -29,7 +29,7 @@ type Description struct {
 	// Silent are the machines that do not answer this node.
 	Silent []cluster.NodeID
 	Atlas  cluster.Atlas
-	// SilentCells, from a planner, has the whole rows of the cells that do not answer it. Releases up to 0.8 send none.
+	// SilentCells, from a planner, has the whole rows of the cells that do not answer it.
 	SilentCells []cluster.CellSummary `cbor:",omitempty"`
 	// Founding means that the cluster is so new that some founder may not have stored its shards.
 	Founding bool `cbor:",omitempty"`
@@ -71,9 +71,9 @@ type Inspect struct {
 	// Verify are those to read through, and to mend if they are damaged. That is done once for each Token.
 	Verify []cluster.ShardID `cbor:",omitempty"`
 	Token  uint64            `cbor:",omitempty"`
-	// All asks for every replica, and for Depths. Release 0.7, whose shards do not split, goes by Shards.
+	// All asks for every replica, and for Depths.
 	All bool `cbor:",omitempty"`
-	// Pending asks for the replicas' open transactions. Releases up to 0.8 tell of none.
+	// Pending asks for the replicas' open transactions.
 	Pending bool `cbor:",omitempty"`
 	// Binding means that shards will be rebuilt on the answer, so no doubtful replica may later count for more than it says, unless a leader admits it.
 	Binding bool `cbor:",omitempty"`
@@ -98,7 +98,7 @@ type Inspection struct {
 	Twin string `cbor:",omitempty"`
 	// Moved has two addresses for each node, this one included, that it has seen at more than one. A process may run at both.
 	Moved []cluster.Contact `cbor:",omitempty"`
-	// Boot tells such processes from one that has two addresses. An earlier release sends neither field.
+	// Boot tells such processes from one that has two addresses.
 	Boot cluster.BootID `cbor:",omitempty"`
 	// Heard has how long ago each machine last sent it a frame, since it started or was last paused.
 	Heard map[cluster.NodeID]time.Duration `cbor:",omitempty"`
@@ -132,9 +132,9 @@ type ReplicaFacts struct {
 	Unled bool `cbor:",omitempty"`
 	// AsOf is the date of its last applied entry. It has every write that was acknowledged before then.
 	AsOf cluster.Millis `cbor:",omitempty"`
-	// Events is the Kinds of its eval.Notifying. Releases up to 0.8 do not say.
+	// Events is the Kinds of its eval.Notifying.
 	Events *uint16 `cbor:",omitempty"`
-	// Shut is eval.Call.Shut. Releases up to 0.8 do not say.
+	// Shut is eval.Call.Shut.
 	Shut bool `cbor:",omitempty"`
 	// HasLeader means that it leads. A follower's word on that may be stale.
 	HasLeader bool

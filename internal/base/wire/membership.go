@@ -23,7 +23,7 @@ type Ping struct {
 	AskTime bool `cbor:"6,keyasint,omitempty"`
 	// ReplyTo asks for a Pong at that address too, since frames for the sender's id may all reach its twin.
 	ReplyTo string `cbor:"7,keyasint,omitempty"`
-	// Wall and Lead go with AskTime, and are the sender's. Earlier releases use the keys 8 to 10.
+	// Wall and Lead go with AskTime, and are the sender's. The keys 8 to 10 are retired.
 	Wall cluster.Millis `cbor:"20,keyasint,omitempty"`
 	Lead cluster.Millis `cbor:"21,keyasint,omitempty"`
 	// Knows, from a node of another cell, names its version of the receiver's record. If that is old, Machines answers it too.
@@ -44,20 +44,8 @@ type Pong struct {
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
 	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
 	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
-	// Ceiling comes from earlier releases, in place of Clock, and is zero until their Time is their cell's. They use the keys 8 and 9 too.
-	Ceiling cluster.Millis   `cbor:"7,keyasint,omitempty"`
-	Clock   *cluster.Reading `cbor:"20,keyasint,omitempty"`
-}
-
-// Reading returns the answer to Ping.AskTime, if this is one. A node of an earlier release counts its downtime by its wall clock, which its frame has.
-func (p *Pong) Reading(h *Header) (r cluster.Reading, ok bool) {
-	switch {
-	case p.Clock != nil:
-		return *p.Clock, true
-	case p.Ceiling == 0:
-		return cluster.Reading{Time: p.Time, Count: h.Wall}, p.Time != 0
-	}
-	return cluster.Reading{Time: p.Time, Count: p.Time, Sure: true}, p.Time != 0
+	// The keys 7 to 9 are retired.
+	Clock *cluster.Reading `cbor:"20,keyasint,omitempty"`
 }
 
 // AdmittedReplica is a replica that is not doubtful, with the version of the configuration that it has applied.

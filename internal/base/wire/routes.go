@@ -11,8 +11,6 @@ import (
 const (
 	// MapInterval is about how often a gateway asks some node of each cell for news.
 	MapInterval = 500 * time.Millisecond
-	// LongestMapInterval is the most that an earlier release's gateway waits. It always asks the planner.
-	LongestMapInterval = 2 * time.Second
 	// LongestTurn bounds the wait for the next page of routes.
 	LongestTurn = 2 * time.Minute
 	// MaxRoutesWanted bounds the shards that one query names.
@@ -23,7 +21,7 @@ const (
 type Paging uint8
 
 const (
-	// PageNow is for commands and for an earlier release's gateways, which keep no turns and read no epochs.
+	// PageNow is for commands, which keep no turns and read no epochs.
 	PageNow Paging = iota
 	// PageInTurn comes from a gateway whose turn has come, and books its next one.
 	PageInTurn
@@ -72,8 +70,6 @@ type MapReply struct {
 	Since, Cursor MapCursor
 	Routes        Routes
 	More          bool
-	// Wait answers PageNow. It is how long a gateway that has a map is to wait before it asks again.
-	Wait time.Duration `cbor:",omitempty"`
 	// Format is the newest that the sender's leaders may write.
 	Format cluster.Format `cbor:",omitempty"`
 	// Silent comes with the whole cell, and has the machines that do not answer the sender.
@@ -166,7 +162,7 @@ func decodeRoute(b []byte, outer *codec.Reader) *Route {
 
 // Routes is a page of the map. A planner sends every page to every gateway, so a
 // page spells each node's id once, and refers to it by its place afterwards. If any
-// route has an epoch or a depth, a record for each follows, which an earlier release would refuse.
+// route has an epoch or a depth, a record for each follows.
 type Routes []Route
 
 // MarshalBinary packs the page.

@@ -97,8 +97,7 @@ func (c *census) noteService() {
 	c.roster.Forget(true)
 }
 
-// spreadTime tells the node and its shards the time. Until it is first sure, all but the shards go by its best guess:
-// earlier releases would take the time in its log, on its frames, for the present.
+// spreadTime tells the node and its shards the time. Until it is first sure, all but the shards go by its best guess.
 func (c *census) spreadTime() {
 	if c.time = c.clock.Time(); c.clock.Sure() {
 		c.started = true
@@ -201,10 +200,12 @@ func (c *census) answer(ping *wire.Ping, pong *wire.Pong) {
 // onAnswer takes a peer's answer. Two that are sure are all that an unsure node needs, and its writes are waiting.
 func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	from := h.From
-	reading, ok := pong.Reading(h)
-	answer := cluster.Answer{Reading: reading, From: from, Asked: pong.Sent, Heard: c.now.Mono}
+	if pong.Clock == nil {
+		return
+	}
+	answer := cluster.Answer{Reading: *pong.Clock, From: from, Asked: pong.Sent, Heard: c.now.Mono}
 	p, foreign := c.roster.Get(from), pong.Cell != c.Self().Cell
-	if !ok || !c.clock.Current(&answer) || (!foreign && (p == nil || p.Fenced)) {
+	if !c.clock.Current(&answer) || (!foreign && (p == nil || p.Fenced)) {
 		return
 	}
 	scale := c.cells.scales.Of(pong.Cell)

@@ -113,7 +113,6 @@ func (p *Planner) AddRoutes(query *wire.MapQuery, reply *wire.MapReply) {
 		for i := range reply.Routes {
 			reply.Routes[i].Epoch = 0
 		}
-		reply.Wait = wire.LongestMapInterval * time.Duration(len(reply.Routes)) / routePage
 	case wire.PageInTurn:
 		reply.Routes, reply.Cursor, reply.More = p.Routes(query.Since)
 		if query.Routed < p.known {

@@ -70,7 +70,7 @@ func TestAQueryGetsOnlyTheRoutesThatItAsksFor(t *testing.T) {
 		t.Errorf("for one shard by name: %+v", named)
 	}
 	r.AddRoutes(&wire.MapQuery{}, &old)
-	if len(old.Routes) != routePage || slices.ContainsFunc(old.Routes, func(r wire.Route) bool { return r.Epoch != 0 }) || old.Wait != wire.LongestMapInterval {
-		t.Errorf("an earlier release gets %d routes like %+v, and waits %v", len(old.Routes), old.Routes[0], old.Wait)
+	if len(old.Routes) != routePage || slices.ContainsFunc(old.Routes, func(r wire.Route) bool { return r.Epoch != 0 }) {
+		t.Errorf("a command gets %d routes like %+v", len(old.Routes), old.Routes[0])
 	}
 }

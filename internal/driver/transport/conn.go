@@ -109,7 +109,7 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 	return err
 }
 
-// noteLateness leaves out large frames, whose time is that of their own bytes, and those of earlier releases.
+// noteLateness leaves out large frames, whose time is that of their own bytes, and those that say no time.
 func noteLateness(path *poller.Path, f *wire.Frame) {
 	if f.Sent != 0 && !f.Arriving && f.Size() < wire.LargeBytes {
 		path.Arrived(time.Duration(f.Sent) * time.Microsecond)

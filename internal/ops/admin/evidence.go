@@ -49,7 +49,7 @@ func couldHaveMoved(r Repair) bool {
 	return r.Loss == AllLost || c.Quorum(c.Select(func(m *cluster.Member) bool { return slices.Contains(r.Absent, m.Node) }))
 }
 
-// sawTheLoss reports whether a survivor has run beside a lost machine. One of an older release cannot say.
+// sawTheLoss reports whether a survivor has run beside a lost machine.
 func (cell *cellRecovery) sawTheLoss(s Survivor) bool {
 	return slices.ContainsFunc(cell.lost, func(id cluster.NodeID) bool { _, heard := s.Heard[id]; return heard })
 }

@@ -99,16 +99,6 @@ func TestRecoverFailsBesideARebuiltCopyThatHasGoneBad(t *testing.T) {
 	wantError(t, err, "was rebuilt on a, whose copy has a bad block")
 }
 
-func TestAnOrderToRecreateAShardCarriesItsMarkForOlderNodes(t *testing.T) {
-	cell := &cellRecovery{}
-	cell.adopt([]Repair{{Loss: SavedElsewhere}, {Loss: AllLost}})
-	for _, r := range cell.repairs {
-		if r.Rebuild.Replica.Config.Recreated() != (r.Loss == AllLost) {
-			t.Errorf("the mark is wrong where %v", r.Loss)
-		}
-	}
-}
-
 func TestRecoverAsksTheMachinesThatJoinWhileTheLostAreSwitchedOff(t *testing.T) {
 	for name, dead := range map[string][]cluster.NodeID{"it answers": {3, 4, 5}, "it has died": {3, 4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {

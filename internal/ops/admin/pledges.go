@@ -33,7 +33,7 @@ func (c *Client) reserveMachines(ctx context.Context, id cluster.ID, options Ini
 		}
 		taken := false
 		for _, a := range answers {
-			taken = taken || a.Spec.ID != 0 || (a.Pledged != id && a.Pledged != 0) // an older release gives no pledges
+			taken = taken || a.Spec.ID != 0 || (a.Pledged != id && a.Pledged != 0)
 		}
 		if err == nil && !taken {
 			return d, nil

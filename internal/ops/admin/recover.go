@@ -259,6 +259,11 @@ func (c *Client) findLost(ctx context.Context, options RecoverOptions) (cells []
 	}
 	parts, scopes := scopesOf(v.spec, all, v.mingled())
 	for i, census := range parts {
+		for i := range census.answering { // an older node would leave out facts that the plan rests on
+			if err := cluster.BuildFormats.CheckPeer(&census.answering[i], cluster.BuildFormats.Oldest); err != nil {
+				return nil, nil, fmt.Errorf("recover with the release that the nodes run: %w", err)
+			}
+		}
 		answering = append(answering, census.answering...)
 		cell := &cellRecovery{census: census, spec: v.spec, shards: scopes[i], discardDamaged: options.DiscardDamaged, mayBarCopies: options.LeaveDamaged, reading: options.Reading}
 		cell.unseen = census.unseenAmong(all)
@@ -348,9 +353,6 @@ func (cell *cellRecovery) adopt(repairs []Repair) {
 		if len(repair.Discards) > 0 && !cell.discardDamaged {
 			cell.spared = append(cell.spared, repair)
 			continue
-		}
-		if repair.Loss == AllLost {
-			repair.Rebuild.Replica.Config.NoteRecreated() // a node of release 0.8 takes that over, and would not note it itself
 		}
 		cell.repairs = append(cell.repairs, repair)
 		cell.lost = append(cell.lost, repair.Absent...)

@@ -13,7 +13,7 @@ import (
 )
 
 // A shard that has lost writes cannot say whether it saved or refused a try, so the others drop those that they have not applied.
-// A gateway of release 0.8 may have confirmed such a transaction, so the plan must name them.
+// The plan names them, since their clients may have been told UNKNOWN.
 
 // findStranded sets a plan's Stranded. It asks every cell, since transactions cross them.
 func (c *Client) findStranded(ctx context.Context, plan *Recovery, id cluster.ID, answering []cluster.Machine) error {

@@ -35,7 +35,7 @@ func (v *verified) add(repairs []Repair) verified {
 	return fresh
 }
 
-// verify waits for as long as the nodes say that they are reading or mending. An earlier release does neither.
+// verify waits for as long as the nodes say that they are reading or mending.
 func (c *Client) verify(ctx context.Context, cell *cellRecovery, wanted verified) error {
 	s, err := c.open(cell.spec.ID)
 	if err != nil {

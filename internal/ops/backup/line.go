@@ -40,7 +40,7 @@ type task struct {
 	Incremental bool
 	// Hasty work does not wait for what the node can spare.
 	Hasty bool
-	// Rationed has the node ask the command for all that it moves to or from the place. Release 0.8 does not.
+	// Rationed has the node ask the command for all that it moves to or from the place.
 	Rationed bool `cbor:",omitempty"`
 
 	// Reach only tries the place.

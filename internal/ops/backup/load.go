@@ -40,8 +40,6 @@ const (
 	// All tokens come before any key, or a repeat could apply a request again whose keys are in another shard than its token.
 	tokensPass
 	keysPass
-	// onlyPass is that of release 0.8's command, which has no lease.
-	onlyPass
 )
 
 func (l *loadOrder) pass() pass {
@@ -50,8 +48,6 @@ func (l *loadOrder) pass() pass {
 		return comparePass
 	case l.Tokens:
 		return tokensPass
-	case l.Lease == 0:
-		return onlyPass
 	}
 	return keysPass
 }
@@ -67,7 +63,7 @@ func (r *restore) load(ctx context.Context, from Storage, p *part, what pass) er
 			position++
 		}
 		switch token := e.Kind == command.TokenEntry; {
-		case !r.takes(&e), e.Kind == command.ScriptEntry && what == comparePass, what != onlyPass && token != (what == tokensPass):
+		case !r.takes(&e), e.Kind == command.ScriptEntry && what == comparePass, token != (what == tokensPass):
 			return nil
 		case e.Kind == command.ScriptEntry:
 			return r.loadScript(ctx, &e)

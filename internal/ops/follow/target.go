@@ -192,9 +192,7 @@ func (t *Target) pactAt(ctx context.Context, shard cluster.HashRange) (command.P
 // planned returns the home's pact, and the plan if it is of that job.
 func (t *Target) planned(ctx context.Context) (pact command.Pact, p plan, err error) {
 	v, err := t.ask(ctx, home, false, command.PlanArgs())
-	if _, refused := errors.AsType[resp.Error](err); refused {
-		return pact, p, fmt.Errorf("following needs every node to be upgraded: %w", err)
-	} else if err != nil {
+	if err != nil {
 		return pact, p, err
 	} else if len(v.Items) != 2 {
 		return pact, p, resp.ErrMalformed

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 var (
@@ -47,9 +45,6 @@ type turn struct {
 // read learns the record, and chooses a number above its Turn. The first write then takes the turn.
 func (t *turn) read(ctx context.Context) error {
 	err := t.swap(ctx, command.SwapCutOver(nil, nil, nil))
-	if _, refused := errors.AsType[resp.Error](err); refused {
-		return fmt.Errorf("a cut-over needs every node to be upgraded: %w", err)
-	}
 	t.number = numberAfter(t.Turn)
 	return err
 }

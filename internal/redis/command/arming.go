@@ -8,7 +8,7 @@ import (
 
 // Keys have no alarms from a time when expiry events were off, or their shard followed another server. When such a time ends,
 // the shard is armed: a head joins the queue of deleted collections, and the sweep gives each key its alarm before that head goes.
-// Its payload is the row to go on from. Release 92107043 just deletes it.
+// Its payload is the row to go on from.
 
 var armingName = []byte("arm")
 

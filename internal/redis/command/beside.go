@@ -43,10 +43,7 @@ func runBeside(x *request, args Args) error {
 	r, versions := codec.NewReader(args[1]), Versions(args[2])
 	size := func() int { return int(min(r.Uint(), MaxReplyBytes)) }
 	write, replyLimit, allowance, whole, echoes := r.Bool(), size(), size(), size(), r.Bool()
-	spread := anySpread
-	if r.More() { // release 92107043 neither sends an age, nor heeds one
-		spread = cluster.Millis(r.Uint()) + nodeSpread
-	}
+	spread := cluster.Millis(r.Uint()) + nodeSpread
 	m, err := decodeImage(args[3], spread)
 	if err != nil || r.Err() != nil {
 		return errMalformed

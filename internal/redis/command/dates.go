@@ -49,8 +49,8 @@ func tellLead(x *request, _ Args) error { return x.integer(int64(x.Lead)) }
 // An image may span cells, whose running times can differ by any amount. A shard has the first one's scale if it has the same lead,
 // and a time that differs by no more than the fetching took. Those share the image's own time, which is the latest of theirs. Any other keeps its own.
 
-// nodeSpread is more than the nodes of a cell differ by. With anySpread only the leads count.
-const nodeSpread, anySpread cluster.Millis = 250, math.MaxInt64
+// nodeSpread is more than the nodes of a cell differ by.
+const nodeSpread cluster.Millis = 250
 
 // Shifts has how far a shard's time is ahead of an image's, by the shard's first hash. Most are left out, being zero.
 type Shifts map[uint64]cluster.Millis

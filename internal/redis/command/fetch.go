@@ -32,7 +32,7 @@ func (s *Share) Fetch(keyRows [][]byte, along int) {
 	s.Add(0, Args{[]byte("_fetch"), list, strconv.AppendInt(nil, int64(min(along, mostAlongBytes)), 10)})
 }
 
-// fetchKeys is "_fetch rows along". Release ce999f9 neither sends a number there, nor heeds one.
+// fetchKeys is "_fetch rows along".
 func fetchKeys(x *request, args Args) error {
 	if x.sharing == nil {
 		return errMalformed
@@ -59,7 +59,7 @@ func fetchKeys(x *request, args Args) error {
 		}
 		if value := excusedRow(x, &h); value != nil {
 			p.encoded = appendImageRow(p.encoded, row, value)
-		} else if h.isToken() && isInDoubt(&h) { // a gateway of release 92107043 would replay what is withheld too
+		} else if h.isToken() && isInDoubt(&h) { // what is withheld never leaves the shard
 			p.encoded = appendImageRow(p.encoded, row, h.valueWith(shownPayload(&h)))
 		} else {
 			p.addRow(row)

@@ -10,7 +10,7 @@ import (
 )
 
 // A transaction's reply has an OK for its ONCE, and a repeat may have that command in another place, as the Go client does.
-// So the OK is moved. If the reply does not show which one that is, a second record does. Release 92107043 takes that for an unused token's.
+// So the OK is moved. If the reply does not show which one that is, a second record does.
 
 // PlaceToken returns the token of that record.
 func PlaceToken(token []byte) []byte {

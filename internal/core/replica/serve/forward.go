@@ -74,7 +74,7 @@ func (f *Front) guide(q *request, reply *wire.Reply) {
 	if q.Wants(route.Epoch) {
 		reply.Status, reply.Route = wire.Moved, route
 	}
-	// A gateway that knows as late a route knows better. An older release's takes only this hint.
+	// A gateway that knows as late a route knows better. One that wants no route takes only this hint.
 	if (reply.Route != nil || q.WantedEpoch == 0) && !f.Roster.Get(route.Leader).Silent() {
 		reply.Term, reply.Leader = route.Term, route.Leader
 	}

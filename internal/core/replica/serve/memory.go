@@ -42,7 +42,7 @@ func (f *Front) stagedFor(step *wire.Step) (bytes int) {
 }
 
 const (
-	// maxOutcomes bounds the replies that a shard keeps for one session. Older releases cannot read a copy with over twice as many.
+	// maxOutcomes bounds the replies that a shard keeps for one session. No release can read a copy with over twice as many.
 	maxOutcomes = 1 << 19
 	// fewOutcomes is how many small ones a session may have, whatever the others hold.
 	fewOutcomes = 128
