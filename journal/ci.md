@@ -30,3 +30,9 @@ Running the audit beside the other clusters showed [keys that expired millisecon
 - [An import's last write lost its reply](bugs/finished-job-says-incomplete.md), [a stale seed answered late](bugs/late-stale-seed-believed.md), and [Celery's result could overtake its `SUBSCRIBE`](bugs/changes-of-subscriptions-queue.md).
 
 The stages on real clusters still need the machine to themselves. At a load of 300 on 32 cores, most failed with timeouts.
+
+## Quick fault checks of each subject
+
+CI ran 22 of about 620 fault checks. 268 that need no library, firewall or long wait were timed on a busy machine, and about 130 took under 14 s.
+Of those, 36 were added whose verdicts compare values, and no durations. Together they take about 170 s, or about 22 s at eight at a time. All 58 held at a load of 64 on 32 cores.
+No check of `network` is short, or free of the clock. The job libraries are installed only by the `clients` stage, which runs `workers_go_on`.
