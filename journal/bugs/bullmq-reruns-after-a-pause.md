@@ -11,3 +11,5 @@
 **Cost.** A script whose close was lost in the pause can take a job for a worker that has gone. BullMQ frees that when its lock ends, as on Valkey. Another program's script with a key `…:stalled`, from ioredis or node-redis, is treated the same.
 
 **Test.** `TestBullMQsWorkerGoesOnAtOnceAfterAPauseOfItsGateway` failed before. `test/faults/workers/bullmq_reruns_after_a_paused_gateway.py`.
+
+**Later.** The exemption is the setting `--guarded-keys`, and applies only to scripts that are [patient](../patience-is-a-setting.md). So another program's key `…:stalled` no longer matters.

@@ -13,3 +13,5 @@
 **Cost.** A gateway with such idle clients takes a second longer to stop.
 
 **Test.** `TestAStoppingGatewayClosesRedisPyBehindAReply`; `test/faults/libraries/django_blanks_at_sigterm.py`.
+
+**Later.** Every idle connection gets that second, whatever its library (`TestAStoppingGatewayClosesBehindAReply`).

@@ -17,3 +17,5 @@ It also breaks the manual's word that a failed `WATCH` gets `NOTAPPLIED`, on whi
 **Cost.** One transaction fails cleanly for each such connection.
 
 **Test.** `TestAFailedWatchOfRedisPyDoomsNoLaterCaller`, and for what is left, `TestOpenBugAFailedWatchAbortsTheNextCallersTransaction`.
+
+**Later.** A library's name [no longer changes anything](../patience-is-a-setting.md), so redis-py's pools fare as the others do, and its test is gone.

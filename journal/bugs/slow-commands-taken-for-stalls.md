@@ -19,3 +19,5 @@ So that, like undoing `6637f75`, would let a client that resends count twice aft
 **Cost.** A pipeline whose second stall meets a marked command can outlast a client's 3 s, as at `54dfc73`.
 
 **Test.** `TestAPipelineOfBulkCommandsIsServedWhole`; `test/faults/pipelines/slow_commands_in_a_pipeline.py`. `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` shows what is left.
+
+**Later.** A library's name [no longer changes anything](../patience-is-a-setting.md). Every client has the rule that go-redis had, and the name `patient` lifts it (`TestSlowScriptsAreServedToAPatientClient`).

@@ -13,3 +13,5 @@
 **Cost.** node-redis, and any client without one of those names, sees its connection close and reconnects, with an error for commands under way.
 
 **Test.** `TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor`; `test/faults/libraries/successor_watch.py`, `successor_multi.py`, `successor_database.py`, `successor_then_restart.py` and `successor_unreachable.py`.
+
+**Later.** The list of safe libraries is gone. A client says so itself, with the name [`movable`](../patience-is-a-setting.md) (`TestOnlyAMovableClientIsSentToTheSuccessor`).

@@ -43,3 +43,5 @@ A worker's pipeline takes a round trip wherever a write follows a read. Programs
 
 **Test.** `TestAWorkersWritesOutlastAStallAndApplyOnce`, `TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder` and the others of `conn/workers_test.go`, the workers of `TestSimulation`, and `TestWorkersOutlastAStallAndTheirGateway` in `test/clients`.
 `test/faults/workers/workers_go_on.py`, also with parked shards, `celery_loses_jobs_in_a_stall.py`, `bullmq_cluster_worker_hangs.py`, `workers_quit_at_a_refusal.py`, `sidekiq_drops_scheduled_jobs.py` and `socket_io_exits_at_a_refusal.py`.
+
+**Later.** Libraries are no longer recognized. [Settings](../patience-is-a-setting.md) say which commands wait.

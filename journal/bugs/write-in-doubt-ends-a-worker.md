@@ -1,4 +1,4 @@
-# A write that stays in doubt for a minute ends a worker (open)
+# A write that stays in doubt for a minute ends a worker
 
 **Found by** a model tester, on real processes.
 
@@ -16,3 +16,26 @@ The others keep `UNKNOWN`. RQ and node-redis fail at a close too, and a driver t
 - Tokens that live for days, and that their gateway removes once it has the reply. That would mend it. It needs a command in format 7, and a second write for each.
 
 **Test.** `TestCelerysWorkerGetsACloseForAWriteThatStaysInDoubt`, which failed before, and `TestOpenBugAWorkersWriteInDoubtDoesNotOutlastALongStall`.
+
+## The fix
+
+The second option above fails only because a replica's view is its own. So the view became a row: each shard has a *horizon*, the sweep removes no token beyond it, and a request from before it that finds no record is refused.
+[The manual](../../docs/replication.md#request-tokens) has the argument. The gateway now tries for as long as its client waits, and Celery's special close is gone.
+
+The same rule closes a lead from a model-made reading: a gateway whose virtual machine is suspended, with its clocks, repeated a write whose token had expired. The plant "a shard that takes a swept token for new" is that bug, and counts to 2.
+
+| Option | Verdict |
+|---|---|
+| A leader sweeps only after it has served for a minute | It needs state in the leader, and a notion of serving. Two numbers in a row do the same: the horizon moves to before its *last* step |
+| The retry carries its age | A suspended gateway does not know it |
+| The birth is the gateway's wall clock | One that is three minutes behind would have every token refused. The router already follows the nodes' running time |
+| A mark for each gateway, by its count of tokens | It needs no time at all, but a row for each gateway that ever ran, in every shard |
+| Gateways name their oldest open write, and tokens live for a day otherwise | It also covers a gateway that is away for hours. But one stuck write keeps all of that gateway's tokens: 2.7 GB an hour at 5,000 writes a second |
+| A transaction is checked when it stages its changes | A repeat whose `WATCH` is broken by its own first run stages nothing, and would answer nil. So the check is at the fetch |
+
+**Cost.** A token stays for three to four minutes in place of two, and is 9 bytes longer. Each write with one reads one more row.
+
+**What is left.** The write gets `UNKNOWN` if the shard of its first key serves for three minutes while the outcome stays unknown: the gateway is cut off or suspended, or has stood still for 45 s, or another shard of the transaction is away.
+Below format 8 the limit is still a minute, and Celery's worker then gets the error in place of a close.
+
+**Test.** `TestAWriteInDoubtOutlastsALongStall`, `TestAWriteWhoseTokenWasSweptIsNotRepeated` and `TestHiddenTokensAreSwept`, with four plants.

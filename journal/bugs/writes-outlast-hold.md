@@ -33,3 +33,6 @@ The gateway is not told a client's timeout. Two clients that send the same pipel
 
 **Test.** `TestWritesAreAnsweredWithinOneHold`, `TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends`, `TestAPipelineOfSlowCommandsIsServedWhole`, `TestAWaitForAFenceIsPartOfAWritesHold`, `TestACallWithLittleTimeLeftEndsBeforeOlderOnes`, `TestACallWithLittleTimeLeftMayStillWaitForTheWindow`;
 `test/faults/pipelines/pipeline_outlasts_hold.py`, `transaction_outlasts_hold.py`, `pipeline_meets_two_stalls.py`. `TestTermAPipelineOnASlowConnectionOutlastsItsClient` shows what is left.
+
+**Later.** The fifth fix [holds for every client](../patience-is-a-setting.md), so an earlier slow call excuses no pipeline (`TestAPipelineIsAnsweredInTimeOnASlowConnection`).
+`TestTermAPipelineOfBulkCommandsOutlastsItsClient` now shows what is left, and `resend_applies_twice_on_valkey.py` the same on Valkey.

@@ -68,7 +68,8 @@ func runLibraries(t *testing.T, usual, clustered string, meanwhile func()) {
 		"celery": program("python", "python/celery_jobs.py"), "rq": program("python", "python/rq_jobs.py"),
 		"channels":           program("python", "python/channels_site.py", "core.RedisChannelLayer"),
 		"channels by pubsub": program("python", "python/channels_site.py", "pubsub.RedisPubSubChannelLayer"),
-		"sidekiq":            program("ruby/ruby", "ruby/sidekiq_jobs.rb"), "actioncable": program("ruby/ruby", "ruby/cable.rb"),
+		"sidekiq 8":          program("ruby/current", "ruby/sidekiq_jobs.rb"),
+		"sidekiq 6":          program("ruby/ruby", "ruby/sidekiq_jobs.rb"), "actioncable": program("ruby/ruby", "ruby/cable.rb"),
 	}
 	for _, name := range []string{
 		"node-redis", "ioredis", "express-session", "rolling-rate-limiter", "bullmq", "socket.io", "socket.io sharded", "socket.io streams",
@@ -76,7 +77,7 @@ func runLibraries(t *testing.T, usual, clustered string, meanwhile func()) {
 	} {
 		workloads[name] = program("node", "node/workloads.js", name)
 	}
-	for _, name := range []string{"redis-py", "redis-py" + inClusterMode, "django", "limits"} {
+	for _, name := range []string{"redis-py", "redis-py with the defaults of version 8", "redis-py" + inClusterMode, "django", "limits"} {
 		workloads[name] = program("python", "python/workloads.py", name)
 	}
 

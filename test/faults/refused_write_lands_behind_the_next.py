@@ -1,4 +1,4 @@
-"""A connection of redis-py has touched an RQ key, as any of a pool that RQ shares has. It sends one pipeline: RPUSH to a list that is
+"""A patient connection sends one pipeline: RPUSH to a list that is
 full, and then DEL of it. For 4 s the nodes' packets do not reach the gateway.
 
 Right: the list is gone, since the DEL came last. Wrong: the RPUSH takes effect after the DEL.
@@ -20,7 +20,7 @@ def refused_write():
     worker = Client(0)
     worker.socket = socket.create_connection((c.ip["g0"], 6379), 60)
     worker.file = worker.socket.makefile("rb")
-    worker.pipeline([("AUTH", PASSWORD), ("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("LLEN", "rq:queue:default")])
+    worker.pipeline([("AUTH", PASSWORD), ("CLIENT", "SETNAME", "patient"), ("LLEN", "rq:queue:default")])
     for trial in range(1, 4):
         need([worker("RPUSH", "log", *["x"] * 50_000) for _ in range(40)][-1] == 2_000_000, "the list is not full")
         time.sleep(1)

@@ -15,7 +15,7 @@ var connectionMutants = []struct {
 	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
 	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !l.ops[0].mayRepeat(err)", "|| true"}},
-	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.patient = !o.write", "o.patient = true"}},
+	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.mayWait = !o.write", "o.mayWait = true"}},
 	{"a seat that is never left", "left after the end", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
 }
 
@@ -31,13 +31,31 @@ func TestConnectionMutants(t *testing.T) {
 
 func TestWorkerMutants(t *testing.T) {
 	t.Parallel()
-	for name, e := range map[string]edit{
-		"a write that is repeated without its token":   {"redis/conn/workers.go", "s.tokens.Add(1)), []byte(\"px\"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)", "s.tokens.Add(1)), []byte(\"px\"), strconv.AppendInt(nil, 1, 10)"},
-		"a read that is repeated behind a later write": {"redis/conn/workers.go", "(before.write && before.insured == o.insured)", "true"},
+	const inOrder, workers, mixed = "^TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder$", "^TestSimulation$/workers", "^TestSimulation$/mixed"
+	const longStall, swept = "^TestAWriteInDoubtOutlastsALongStall$", "^TestAWriteWhoseTokenWasSweptIsNotRepeated$"
+	for name, m := range map[string]struct {
+		test, prints string
+		edit         edit
+	}{
+		"a write that is repeated with another token": {inOrder, "it got", edit{"redis/command/once.go", "	if h.exists() {\n", "	if h.exists() && !o.hidden() {\n"}},
+		"a read that is repeated behind a later write": {"^TestARepeatedReadSeesNoWriteBehindIt$", "at format 7",
+			edit{"redis/conn/workers.go", "case o.write && hasPatientRead:", "case false:"}},
+		"a read that travels as a write without a token": {"^TestARepeatedReadSeesNoWriteBehindIt$", "at format 8",
+			edit{"redis/conn/workers.go", "return p.shared.insure(o, args)", "o.insured = true; return args"}},
+		"an ordinary write that is repeated beside a patient one": {mixed, "landed twice",
+			edit{"redis/conn/workers.go", "case behindFailure && i > lastApplied:", "case behindFailure && lastApplied > -2:"}},
+		"patience that outlasts its command": {mixed, "outlasted its hold",
+			edit{"redis/conn/workers.go", "(c.wishes.patient ||", "(c.patient || c.wishes.patient ||"}},
+		"a resend that is taken for a new write": {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
+		"an expired token that does not count":   {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.record = h.stored", ""}},
+		"a horizon that leaps over an outage": {longStall, "UNKNOWN",
+			edit{"redis/command/horizon.go", "z.movedAt.Add(-HiddenTokenLife)", "x.Now.Add(-HiddenTokenLife)"}},
+		"a shard that takes a swept token for new":       {swept, "the count is $2", edit{"redis/command/horizon.go", "return h, admitToken(x, &h)", "return h, nil"}},
+		"a transaction that takes a swept token for new": {swept, "the count is $2", edit{"redis/command/fetch.go", "err = admitToken(x, &h)", ""}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			catcher{"redis/conn", "^TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder$", "it got"}.catch(t, e)
+			catcher{"redis/conn", m.test, m.prints}.catch(t, m.edit)
 		})
 	}
 }

@@ -12,7 +12,9 @@ type Format uint16
 const Format7 Format = 7
 
 // Format8 is the first format that release 0.9 (0165adb7) does not read. Whatever that release would
-// refuse, skip or misread, on a disk or on the wire, waits behind this one gate.
+// refuse, skip or misread, on a disk or on the wire, waits behind this one gate:
+//
+//   - dated hidden tokens, which may also carry a read, and the row of a shard's horizon
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

@@ -63,6 +63,16 @@ func (fl *fleet) timeAt(p *peer) cluster.Millis {
 	return cluster.Millis((offset + (fl.now.Mono + way + time.Millisecond/2).Microseconds()) / 1000)
 }
 
+// Time estimates the running time of the cell that is furthest ahead. It is zero until a node has been heard.
+func (r *Router) Time() (latest cluster.Millis) {
+	for i := range r.fleet.cells {
+		if offset := r.fleet.cells[i].clock; offset != 0 {
+			latest = max(latest, cluster.Millis((offset+r.now.Mono.Microseconds())/1000))
+		}
+	}
+	return latest
+}
+
 // shardTime estimates the time by which a node judges a shard's deadlines. A leader corrects it either way, with Late or Early.
 // A lead that is too small to make a write early is never corrected, so it counts only for a while.
 func (d *directory) shardTime(s *shard, p *peer) cluster.Millis {

@@ -27,6 +27,8 @@ type Reach struct {
 	// Nodes are some that answered lately.
 	Nodes []cluster.Contact
 	Calls router.Counts
+	// Time is the router's.
+	Time cluster.Millis
 }
 
 // reachWatch keeps the Reach, and logs what is wrong with it. All but latest
@@ -42,6 +44,9 @@ type reachWatch struct {
 
 // Reach returns the state of about half a second ago.
 func (d *Dispatcher) Reach() Reach { return *d.reach.latest.Load() }
+
+// Time returns the Reach's.
+func (d *Dispatcher) Time() cluster.Millis { return d.Reach().Time }
 
 // watchReach ends a step that took some frames.
 func (d *Dispatcher) watchReach(now time.Time, frames []*wire.Frame) {
@@ -72,7 +77,7 @@ func (d *Dispatcher) watchReach(now time.Time, frames []*wire.Frame) {
 	}
 	trouble = d.network.Explain(trouble)
 	w.trouble.Note(w.log, now, trouble)
-	reach := &Reach{Nodes: nodes, Calls: d.router.Counts()}
+	reach := &Reach{Nodes: nodes, Calls: d.router.Counts(), Time: d.router.Time()}
 	if len(lost) == d.router.Cells() {
 		reach.CutOff = trouble
 	}

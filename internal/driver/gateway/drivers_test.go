@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,51 +11,6 @@ import (
 func (p *peer) as(driver string) *peer {
 	p.do("client", "setinfo", "lib-name", driver)
 	return p
-}
-
-func TestAPipelineOfGoRedisIsAnsweredInTimeOnASlowConnection(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
-		defer stop()
-		p := dial().as("go-redis(,go1.26)")
-		time.Sleep(time.Second)
-		p.do("incr", "earlier")
-		began := time.Now()
-		p.send(incrAlone+"a", incrAlone+"b", incrAlone+"c")
-		if p.expect("1", "1", "-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
-			t.Errorf("it took %v", time.Since(began))
-		}
-	})
-}
-
-func TestSlowScriptsAreServedToADriverThatTimesEachReply(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
-		defer stop()
-		defer time.Sleep(time.Minute) // for the calls that release keys
-		p := dial().as("redis-py")
-		time.Sleep(time.Second)
-		p.send(numbered(6*runOps, "eval return(1) 1 {t}k%d")...)
-		p.expect(slices.Repeat([]string{"1"}, 6*runOps)...)
-	})
-}
-
-func TestAFailedWatchOfRedisPyDoomsNoLaterCaller(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		backend := &absent{Backend: commandtest.NewCluster(1)}
-		dial, stop := servePipesOver(t, backend, Options{})
-		defer stop()
-		p := dial().as("redis-py")
-		backend.away.Store(true)
-		p.send("watch a", "multi", "incr b", "exec")
-		p.expect("-NOTAPPLIED", "+OK", "+QUEUED", "-EXECABORT")
-		p.send("watch a")
-		p.expect("-NOTAPPLIED")
-		backend.away.Store(false)
-		time.Sleep(time.Minute) // in a pool
-		p.send("multi", "incr b", "exec")
-		p.expect("+OK", "+QUEUED", "*[1]")
-	})
 }
 
 // Its get() does not await the confirmation. It reads the result's key once, and then waits for the message.
@@ -91,23 +45,6 @@ func TestCeleryReadsAResultWhileItsSubscriptionWaits(t *testing.T) {
 		if dialSlow().as("redis-py").block("get celery-task-meta-1").expect("$done"); time.Since(began) >= time.Second {
 			t.Error("the read has waited for the subscription")
 		}
-	})
-}
-
-// Django takes a read that crosses the close for a missing session.
-func TestAStoppingGatewayClosesRedisPyBehindAReply(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
-		busy, idle := dial().as("redis-py"), dial().as("redis-py")
-		go stop()
-		time.Sleep(100 * time.Millisecond)
-		began := time.Now()
-		busy.block("incr cart").expect("1")
-		busy.block("get cart").expect("$1")
-		if busy.expectClosed(); time.Since(began) > 500*time.Millisecond {
-			t.Errorf("the close came after %v", time.Since(began))
-		}
-		idle.expectClosed()
 	})
 }
 

@@ -134,3 +134,8 @@ func (p *peer) expectClosed() {
 		p.t.Fatalf("got %q and %v, want a clean close", append(p.unread, rest...), err)
 	}
 }
+
+func (p *peer) named(name string) *peer {
+	p.do("client", "setname", name)
+	return p
+}

@@ -173,3 +173,30 @@ func TestAPipelineOfBulkCommandsIsServedWhole(t *testing.T) {
 		p.expect(slices.Repeat([]string{"0"}, len(unions))...)
 	})
 }
+
+func TestAPipelineIsAnsweredInTimeOnASlowConnection(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		p := dial()
+		time.Sleep(time.Second)
+		p.do("incr", "earlier")
+		began := time.Now()
+		p.send(incrAlone+"a", incrAlone+"b", incrAlone+"c")
+		if p.expect("1", "1", "-NOTAPPLIED"); time.Since(began) >= 3*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestSlowScriptsAreServedToAPatientClient(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		p := dial().named("patient")
+		time.Sleep(time.Second)
+		p.send(numbered(6*runOps, "eval return(1) 1 {t}k%d")...)
+		p.expect(slices.Repeat([]string{"1"}, 6*runOps)...)
+	})
+}

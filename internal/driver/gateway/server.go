@@ -58,7 +58,9 @@ type Options struct {
 	Unordered bool
 	// Hold and WriteHold are the backend's, as in router.Options. A Hold that is given also bounds the wait of a lone read.
 	Hold, WriteHold time.Duration
-	// Successor is the address that clients who ask are sent to when this gateway stops.
+	// PatientKeys and GuardedKeys are as in conn.Options.
+	PatientKeys, GuardedKeys []string
+	// Successor is the address that movable clients are sent to when this gateway stops.
 	Successor string
 	// ClusterPort, if set, is where clients in cluster mode connect. They are told to reach it
 	// at ClusterAddress, or without one at the address on which their connection came in.
@@ -177,6 +179,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s.shared = conn.New(s, conn.Options{
 		Backend: backend, Session: rand.Uint64(), Users: o.Users.Directory, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
 		Hold: o.Hold, WriteHold: o.WriteHold, SlowlogOver: o.SlowlogOver, Successor: o.Successor, Memory: o.Memory,
+		PatientKeys: o.PatientKeys, GuardedKeys: o.GuardedKeys,
 		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port, ClusterAddress: o.ClusterAddress,
 	})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")

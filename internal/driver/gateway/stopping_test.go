@@ -14,16 +14,17 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
-func TestOnlyALibraryThatMovesSafelyIsSentToTheSuccessor(t *testing.T) {
-	for library, moves := range map[string]bool{"node-redis": false, "node-redis(connect-redis)": false, "ioredis": false, "": false, "go-redis(,go1.26)": true} {
+func TestOnlyAMovableClientIsSentToTheSuccessor(t *testing.T) {
+	for name, moves := range map[string]bool{"shop": false, "movable:shop": false, "shop:movable": true} {
 		addr, stop := start(t, commandtest.NewCluster(1), Options{Successor: "127.0.0.1:1"})
 		p := dial(t, addr)
 		p.do("hello", "3")
 		p.do("client", "maint_notifications", "on")
-		p.do("client", "setinfo", "lib-name", library)
+		p.do("client", "setinfo", "lib-name", "go-redis")
+		p.named(name)
 		stop()
 		if n, _ := p.Read(make([]byte, 100)); (n > 0) != moves {
-			t.Errorf("%q got %d bytes", library, n)
+			t.Errorf("%q got %d bytes", name, n)
 		}
 		p.Close()
 	}
@@ -37,7 +38,7 @@ func TestAGatewayWithoutASuccessorTakesMoversAndSendsThemNowhere(t *testing.T) {
 	if err := p.do("client", "maint_notifications", "on").Err(); err != nil {
 		t.Fatal(err)
 	}
-	p.do("client", "setinfo", "lib-name", "go-redis")
+	p.named("movable")
 	stop()
 	p.expectClosed()
 }
@@ -126,5 +127,22 @@ func TestAStoppingGatewayFailsAWriteOnlyOnceItsAttemptsHaveLapsed(t *testing.T) 
 		if at := backend.at.Load(); at == nil || !time.Now().After(*at) {
 			t.Error("a leader could still take it")
 		}
+	})
+}
+
+// Django takes a read that crosses the close for a missing session.
+func TestAStoppingGatewayClosesBehindAReply(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		dial, stop := servePipesOver(t, commandtest.NewCluster(1), Options{})
+		busy, idle := dial().named("busy"), dial().named("idle")
+		go stop()
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		busy.block("incr cart").expect("1")
+		busy.block("get cart").expect("$1")
+		if busy.expectClosed(); time.Since(began) > 500*time.Millisecond {
+			t.Errorf("the close came after %v", time.Since(began))
+		}
+		idle.expectClosed()
 	})
 }

@@ -32,18 +32,15 @@ func TestTermAPauseInAPipelineEndsItsBan(t *testing.T) {
 	})
 }
 
-func TestTermAPipelineOnASlowConnectionOutlastsItsClient(t *testing.T) {
+func TestTermAPipelineOfBulkCommandsOutlastsItsClient(t *testing.T) {
 	term(t, "go-redis would have sent the pipeline again", func(t *testing.T) bool {
 		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		p := dial()
 		time.Sleep(time.Second)
-		p.do("incr", "earlier")
 		began := time.Now()
-		p.send(incrAlone+"a", incrAlone+"b", incrAlone+"c")
-		for range 3 {
-			p.raw()
-		}
+		p.send(numbered(3, "zunionstore {z%[1]d}copy 1 {z%[1]d}all")...)
+		p.expect("0", "0", "0")
 		return time.Since(began) >= 3*time.Second
 	})
 }

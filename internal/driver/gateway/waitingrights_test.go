@@ -19,7 +19,7 @@ func TestCommandsThatWaitEndWithTheirRights(t *testing.T) {
 		}), func(o *office) {
 			o.give("on >p ~* +@all")
 			away.Store(true)
-			reader, writer := o.shop().block("get rq:card"), o.shop().as("redis-py").block("set rq:job 1")
+			reader, writer := o.shop().block("get rq:card"), o.shop().named("patient").block("set rq:job 1")
 			time.Sleep(5 * time.Second)
 			o.give(rules)
 			time.Sleep(5 * time.Second)
@@ -54,7 +54,7 @@ func TestACommandInHandEndsWithItsRight(t *testing.T) {
 				return apply()
 			}), func(o *office) {
 				o.give("on >p ~* &* +@all")
-				worker := o.talk(o.shop().as("redis-py"), "exists rq:workers", "0", "rpush {a}queue job", "1")
+				worker := o.talk(o.shop().named("patient"), "exists rq:workers", "0", "rpush {a}queue job", "1")
 				if away.Store(true); c.ahead == "" {
 					o.dial().block("ssubscribe {a}news")
 					worker.block(c.command)

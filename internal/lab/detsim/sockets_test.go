@@ -25,6 +25,7 @@ func newFront(g *gateway) *front {
 func (f *front) Now() cluster.Now          { return f.p.clocks() }
 func (f *front) Mono() time.Duration       { return f.p.clocks().Mono }
 func (*front) Observe(bool, time.Duration) {}
+func (f *front) Time() cluster.Millis      { return f.p.clocks().Wall }
 func (*front) LapseWritesIn(time.Duration) {}
 func (f *front) After(d time.Duration, do func()) {
 	f.p.w.after(d, func() { f.p.post(do) })

@@ -42,7 +42,7 @@ func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionSte
 		}
 	}
 	if step.Last {
-		marks{v.x}.bequeath(rowHash(d.Middle), pactName, leasesName, refilledName)
+		marks{v.x}.bequeath(rowHash(d.Middle), pactName, leasesName, refilledName, horizonName)
 		v.divideCounts()
 	}
 	v.x.Call = nil

@@ -54,6 +54,9 @@ func fetchKeys(x *request, args Args) error {
 			return errMalformed
 		}
 		h, err := x.loadHead(parseHead(row))
+		if err == nil {
+			err = admitToken(x, &h)
+		}
 		if err != nil {
 			return err
 		}

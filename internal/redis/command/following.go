@@ -189,6 +189,9 @@ func (s *Spec) passesDoor() bool {
 // runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
 // A write that would change nothing is refused too, since the source would never learn of it.
 func runShutOut(x *request, spec *Spec, args Args) error {
+	if read := recordedRead(spec, args); read != nil { // no write behind it can apply, so it needs no record
+		return x.run(Lookup(read[0]), read)
+	}
 	if spec.Has(Write) {
 		return ErrShut
 	}
@@ -202,7 +205,9 @@ func runShutOut(x *request, spec *Spec, args Args) error {
 }
 
 // spared reports whether the sweep must leave a head alone, however long ago it expired.
-func spared(x *request, h *head) bool { return x.Shut && h.class == keyRows }
+func spared(x *request, h *head) bool {
+	return (x.Shut && h.class == keyRows) || awaitsHorizon(x, h)
+}
 
 func (f follower) store(h *head, payload []byte) {
 	h.kind, h.payload = stringKind, payload

@@ -2,8 +2,13 @@ package command
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"slices"
+	"strconv"
+	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -14,6 +19,31 @@ import (
 const HiddenPrefix = "\x00spotkv"
 
 func (o *Once) hidden() bool { return bytes.HasPrefix(o.Token, []byte(HiddenPrefix)) }
+
+// HiddenTokenLife is the least time for which such a token is remembered.
+const HiddenTokenLife = 2 * time.Minute
+
+// HiddenOnce returns the ONCE for one of a gateway's requests. Unless born is zero, the token is dated: see horizon.go.
+func HiddenOnce(gateway, number uint64, born cluster.Millis) Args {
+	token := []byte(HiddenPrefix)
+	if born != 0 {
+		token = binary.BigEndian.AppendUint64([]byte(datedPrefix), uint64(born))
+	}
+	token = fmt.Appendf(token, "%x:%x", gateway, number)
+	return Args{[]byte("once"), token, []byte("px"), strconv.AppendInt(nil, HiddenTokenLife.Milliseconds(), 10)}
+}
+
+// recordedRead returns the read that a command carries, or nil. Only a ONCE with a dated token may carry one.
+func recordedRead(spec *Spec, args Args) Args {
+	if !spec.Has(Wraps) {
+		return nil
+	}
+	o, _ := ParseOnce(args)
+	if len(o.Command) == 0 || Lookup(o.Command[0]).Has(Write) {
+		return nil
+	}
+	return o.Command
+}
 
 // These bound a transaction across tags that gets such a token, since with one all its keys are brought to one shard.
 // Of the commands that may go through a collection, it has only a few that change one in place, as a worker's LREM does.
@@ -65,19 +95,22 @@ func WithoutTokensReply(reply []byte) []byte {
 
 // MayFitWithoutToken reports whether a reply is the refusal of a whole request, for a limit that its token may have taken it past.
 func MayFitWithoutToken(reply []byte) bool {
-	return len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure && slices.ContainsFunc([]error{errRecordedSize, ErrComputedSize, errWork, errLocks, errMemory}, func(limit error) bool {
+	return len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure && slices.ContainsFunc([]error{errRecordedSize, ErrComputedSize, errWork, errLocks, errMemory, errTooOld}, func(limit error) bool {
 		return bytes.Equal(reply, resp.AppendError(nil, limit))
 	})
 }
 
-// WithoutToken undoes WithToken in the body of a request.
-func WithoutToken(body []byte) []byte {
-	db, args := firstInDB(body)
+// WithoutToken undoes WithToken.
+func WithoutToken(args Args) Args {
 	if Is(args[0], "_exec") {
-		args = args[:len(args)-1]
-	} else {
-		o, _ := ParseOnce(args)
-		args = o.Command
+		return args[:len(args)-1]
 	}
-	return Append(bytes.Clone(body[:HeaderLen]), db.In(args)...)
+	o, _ := ParseOnce(args)
+	return o.Command
+}
+
+// Rewrite returns the body of a request of one command, with other words for that command.
+func Rewrite(body []byte, change func(Args) Args) []byte {
+	db, args := firstInDB(body)
+	return Append(bytes.Clone(body[:HeaderLen]), db.In(change(args))...)
 }

@@ -101,7 +101,7 @@ func checkOnce(args Args) error {
 			return err
 		}
 	}
-	if keys, _ := spec.KeysIn(o.Command); !spec.Has(Write) || len(keys) == 0 {
+	if keys, _ := spec.KeysIn(o.Command); len(keys) == 0 || (!spec.Has(Write) && !IsDated(o.Token)) {
 		return errTokenNoWrite
 	}
 	return nil
@@ -268,6 +268,9 @@ func (o *Once) find(x *request, commands []Args) (first head, err error) {
 		if _, err := x.load(keys[0]); err != nil {
 			return first, err
 		}
+	}
+	if IsDated(o.Token) {
+		return findDated(x, o.Token, keys[0])
 	}
 	var last uint64
 	for i, key := range keys {

@@ -168,6 +168,9 @@ func (s *sweeper) room() int {
 // remove reports whether it is done with some garbage. A write may have come since that was found.
 func (s *sweeper) remove(g *eval.Garbage) (done bool) {
 	x, h := s.x, parseHead(g.Row)
+	if h.bornAt() != 0 {
+		moveHorizon(x)
+	}
 	if spared(x, &h) || x.lockedOut(g.Row) {
 		x.NextExpiry = cluster.Earliest(x.NextExpiry, x.Now)
 		return true

@@ -94,7 +94,7 @@ func (bs *bans) refusal(at uint64, o *op) error {
 	case len(bs.counts) == 0:
 	case bs.counts[resentKey] > 0:
 		return errResent
-	case bs.counts[staleKey] > 0 && !o.persists:
+	case bs.counts[staleKey] > 0 && !o.patient:
 		return errStale
 	case bs.covers(o.hash) || slices.ContainsFunc(o.others, bs.covers):
 		return errBehind
@@ -107,6 +107,9 @@ func (p *pipeline) refuse(o *op, err error) {
 	if o.closes = p.retries.closesFor(o); o.job != nil { // which its session reports
 		o.job.err = err
 		p.answer(o, []byte{})
+		return
+	} else if o.recorded {
+		p.answer(o, p.shared.failure(readFailure(err)))
 		return
 	} else if o.doubt != nil {
 		err = o.doubt.failure
@@ -122,7 +125,7 @@ func (bs *bans) add(o *op, err error) {
 	if coded, _ := err.(resp.Error); coded == errBehind { //nolint:errorlint // never wrapped
 		// These lengthen no ban, or a client that always has a write under way would never be served again.
 		keys = slices.DeleteFunc(keys, bs.covers)
-	} else if coded == errResent || (coded == errStale && bs.counts[staleKey] > 0) {
+	} else if (coded == errResent && bs.counts[resentKey] > 0) || (coded == errStale && bs.counts[staleKey] > 0) {
 		keys = nil
 	}
 	if len(bs.counts)+len(keys) > maxBannedTags && o.hash != anyTag {
@@ -146,7 +149,7 @@ func (p *pipeline) spreadBans() {
 		tags := append([]uint64{o.hash}, o.others...)
 		// A refusal can wait its turn for longer than its ban lasts. To refuse behind it then would begin the ban anew.
 		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.bans.covers(tag) })
-		if behind && o.write && !o.answered() && !slices.Contains(o.lane.ops[:o.lane.sent], o) {
+		if behind && o.write && !o.recorded && !o.answered() && !slices.Contains(o.lane.ops[:o.lane.sent], o) {
 			p.refuse(o, errBehind)
 			lanes[o.lane] = true
 		}

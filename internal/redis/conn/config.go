@@ -34,6 +34,7 @@ func (c *session) config(args command.Args) ([]byte, error) {
 			{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
 			{"maxclients", fmt.Sprint(s.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
 			{eventsSetting, events.String()}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
+			{"patient-keys", string(bytes.Join(s.patientKeys, []byte(",")))},
 			{"slowlog-log-slower-than", fmt.Sprint(s.SlowlogOver.Microseconds())}, {"slowlog-max-len", fmt.Sprint(slowlogEntries)},
 		} {
 			if asked(setting[0]) {

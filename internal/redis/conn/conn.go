@@ -10,7 +10,7 @@
 // Input (input.go) is cut into commands, which a session (handle.go) answers itself or turns into ops. A
 // pipeline (pipeline.go) sends those in order (order.go, lane.go) and in time (deadline.go), and lines up their
 // replies. No write follows one that failed (bans.go), or its client's close (blind.go). A lone read waits (patience.go),
-// and so do the commands of workers (workers.go).
+// and so does a patient command (workers.go).
 package conn
 
 import (
@@ -111,6 +111,9 @@ func (c *Conn) Advance() {
 	now := c.pipe.shared.Mono()
 	c.pipe.retries.notePause(now)
 	c.pipe.now = now
+	if c.pipe.retries.watching() { // a close must be seen before a late reply is written, or its resend would run: see resends.go
+		c.pipe.recheck()
+	}
 }
 
 // dismiss gives up all commands, and has the socket closed.

@@ -13,22 +13,34 @@ import (
 
 const maxLabel = 1024
 
-// A client asks for other service by ending its name with these words, after colons.
-const (
-	// unorderedName lets its commands on different tags overtake each other.
-	unorderedName = "unordered"
-	// impatientName has its reads fail as soon as its writes would.
-	impatientName = "impatient"
-)
+// wishes are the settings that a client makes by ending its name with their words, after colons.
+type wishes struct {
+	// unordered lets its commands on different tags overtake each other.
+	unordered bool
+	// impatient has its reads fail as soon as its writes would. It goes before patient.
+	impatient bool
+	// patient has all its commands wait through an outage.
+	patient bool
+	// movable says that its library keeps transactions whole when it moves to a successor. Some that ask for such moves do not.
+	movable bool
+}
 
-func wishesOf(name string) (unordered, impatient bool) {
+func wishesOf(name string) (w wishes) {
 	for _, word := range slices.Backward(strings.Split(name, ":")) {
-		if word != unorderedName && word != impatientName {
-			break
+		switch word {
+		case "unordered":
+			w.unordered = true
+		case "impatient":
+			w.impatient = true
+		case "patient":
+			w.patient = true
+		case "movable":
+			w.movable = true
+		default:
+			return w
 		}
-		unordered, impatient = unordered || word == unorderedName, impatient || word == impatientName
 	}
-	return unordered, impatient
+	return w
 }
 
 // labels are what CLIENT LIST shows of a client. Each change makes a copy, so that any goroutine may read them.
@@ -49,7 +61,7 @@ func (c *session) setName(name []byte) error {
 	err := checkLabel("Client names", name)
 	if err == nil {
 		c.relabel(func(l *labels) { l.name = string(name) })
-		c.optedOut, c.impatient = wishesOf(string(name))
+		c.wishes = wishesOf(string(name))
 	}
 	return err
 }
@@ -115,7 +127,7 @@ func (c *session) hello(args command.Args) ([]byte, error) {
 		}
 	}
 	if c.proto = proto; proto == resp.RESP2 {
-		c.movable = false
+		c.wantsNotices = false
 	}
 	out := appendBulks(proto.AppendMap(nil, 7), "server", "redis", "version", redisVersion, "proto")
 	out = resp.AppendInt(appendBulks(resp.AppendInt(out, int64(proto)), "id"), c.pipe.id)
@@ -133,7 +145,7 @@ func (c *session) reset(command.Args) ([]byte, error) {
 	c.endTransaction()
 	c.closeMailbox()
 	c.setDB(0)
-	c.movable = false
+	c.wantsNotices = false
 	if c.trusted {
 		c.greeted = c.pipe.now
 	}
@@ -178,8 +190,6 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		}
 		if err = checkLabel(string(args[2]), args[3]); err == nil {
 			c.relabel(set)
-			driver := c.pipe.labels.Load().library
-			c.libraries, c.pipe.habits = librariesOn(driver), habitsOf(driver)
 		}
 		return okReply, err
 	case "info":
@@ -206,7 +216,7 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		if on && (c.proto != resp.RESP3 || c.mode == clusterMode) {
 			return nil, command.Errorf("maintenance notifications need RESP3 and the usual port")
 		}
-		c.movable = on && c.shared.Successor != "" // a successor must take the request too, or go-redis gives up its move
+		c.wantsNotices = on && c.shared.Successor != "" // a successor must take the request too, or go-redis gives up its move
 		return okReply, nil
 	}
 	return nil, err

@@ -51,22 +51,20 @@ func (p *pipeline) noteFailure(l *lane) {
 	}
 }
 
-// noteTime takes in how long a lane's call or batch took. Large ones, and those of a connection whose calls
-// are often slow, are no stalls: the next may need as long, and would fail for no fault. More stalls in one pipeline do not make them often,
-// but a second slow call that may have gone through a whole collection does. A driver's habits go before those guesses.
+// noteTime takes in how long a lane's call or batch took. A slow call is a stall, unless it is large, or it follows another slow call and
+// may have gone through a whole collection. The next call may then need as long, and would fail for no fault.
 func (p *pipeline) noteTime(l *lane, took time.Duration) {
-	if took < stallTime || p.habits.bearsPipelines {
+	if took < stallTime {
 		return
 	}
 	h, size, bulk := &p.haste, 0, false
 	for _, o := range l.ops[:l.sent] {
 		size, bulk = size+len(o.body), bulk || command.IsBulk(o.command)
 	}
-	exception := size <= lightBytes && (h.slow == 0 || l.sentAt-h.slow > p.shared.WriteHold || (p.habits.timesPipelines && !bulk))
-	switch h.slow = l.sentAt + took; {
-	case exception:
-		h.stall = h.slow
-	case size > lightBytes || bulk || !h.behindStall(l.ops[0]):
+	followsSlow := h.slow != 0 && l.sentAt-h.slow <= p.shared.WriteHold
+	h.slow = l.sentAt + took
+	h.stall = h.slow
+	if size > lightBytes || (bulk && followsSlow) {
 		h.stall = 0
 	}
 }
@@ -78,7 +76,7 @@ func (p *pipeline) deadline(o *op, write bool) time.Duration {
 	switch {
 	case p.waits(o):
 		at = min(at, p.now+max(p.timeToWait(), leastRest))
-	case o.persists:
+	case o.patient:
 	case p.haste.concerns(o):
 		at = max(own, p.now+p.haste.grace)
 	case o.fenced, p.haste.behindStall(o) && p.now < own+firstGrace:

@@ -20,7 +20,7 @@ const (
 	errBehind     resp.Error = notApplied + "an earlier command on this key could not be served"
 	errStale      resp.Error = notApplied + "the write waited for longer than its hold before the gateway could read it"
 	errFenced     resp.Error = notApplied + "a write of another connection on this key has not been settled"
-	errResent     resp.Error = unknown + "a client has just given up this pipeline, which may have applied, so it was not run again"
+	errResent     resp.Error = unknown + "a client has just given up the same request, which may have applied, so it was not run again"
 	errLeft       resp.Error = notApplied + "the connection was closed first"
 )
 

@@ -38,7 +38,7 @@ func (c *session) handle(args command.Args) {
 		return
 	}
 	if c.begin(spec); err == nil {
-		c.recognize(spec, args)
+		c.notePatience(spec, args)
 		err = c.permit(spec, args)
 	}
 	for _, word := range args {
@@ -154,17 +154,19 @@ func (c *session) failedWrite(err error, args command.Args, whole bool) op {
 func (c *session) forward(spec *command.Spec, args command.Args) error {
 	var on tags
 	on.add(spec, args)
-	c.submit(op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}, c.withTurn(spec, args), nil)
+	o := op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}
+	c.guardResend(&o, args)
+	c.submit(o, c.withTurn(spec, args), nil)
 	return nil
 }
 
 // submit is enqueue for an op that has yet to get its body.
 func (c *session) submit(o op, args command.Args, then func()) {
-	if v := &c.pipe.volley; o.write && !v.exposed {
-		v.exposed = !c.blocking && !c.persists() && !command.HasToken(args)
+	o.mayWait = !o.write || c.patient
+	if o.write && c.patient {
+		args = c.shared.insure(&o, args)
 	}
-	o.patient = !o.write
-	args = c.tx.db.In(c.insure(&o, args))
+	args = c.tx.db.In(args)
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
 	o.body, o.proto, o.ordered = command.Append(body, args...), c.proto, c.ordered()
 	c.enqueue(o, then)

@@ -33,7 +33,7 @@ func (c *session) work(o op, run func(Caller, time.Duration) ([]byte, error), th
 // answerBy is for a handler whose reply a job works out.
 func (c *session) answerBy(o op, args command.Args, run func(Caller, time.Duration) ([]byte, error)) ([]byte, error) {
 	c.work(o, run, func(reply []byte, err error) {
-		if err != nil && !o.write && o.patient {
+		if err != nil && !o.write && o.mayWait {
 			err = readFailure(err)
 		}
 		c.conclude(args, reply, err)

@@ -58,7 +58,7 @@ func (c *session) visit(o op, args command.Args, run func(command.Keyspace) ([]b
 }
 
 // reading is the op of a job that only reads. One that is readingAll may read any key, and so waits for every write that was given up.
-var reading, readingAll = op{hash: noKeys, patient: true}, op{hash: anyTag, patient: true}
+var reading, readingAll = op{hash: noKeys, mayWait: true}, op{hash: anyTag, mayWait: true}
 
 func (c *session) scan(args command.Args) ([]byte, error) {
 	user := c.login.user

@@ -119,7 +119,7 @@ func (o *op) losesRight(earlier, user *acl.User) bool {
 	}
 	body := o.body
 	if o.insured {
-		body = command.WithoutToken(body)
+		body = command.Rewrite(body, command.WithoutToken)
 	}
 	return slices.ContainsFunc(command.Unpack(body).Commands, func(args command.Args) bool {
 		spec := command.Lookup(args[0])

@@ -22,7 +22,7 @@ const (
 )
 
 // ordered reports whether the connection's next command must take effect after all before it.
-func (c *session) ordered() bool { return !c.optedOut && !c.shared.Unordered }
+func (c *session) ordered() bool { return !c.wishes.unordered && !c.shared.Unordered }
 
 // spread moves the commands at the front of the queue that need no order to the lanes of their tags.
 func (p *pipeline) spread() {
@@ -77,7 +77,7 @@ func (p *pipeline) startBatch(n int) {
 
 func (p *pipeline) requestOf(o *op) txn.Request {
 	u := command.Unpack(o.body)
-	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Persists: o.persists, InTurn: o.inTurn, Fenced: o.behindFence, Waited: p.waited(o)}
+	return txn.Request{Proto: o.proto, DB: u.DB, Commands: u.Commands, Exec: u.Exec, Watches: u.Watches, Strayed: o.strayed, Persists: o.patient, InTurn: o.inTurn, Fenced: o.behindFence, Waited: p.waited(o)}
 }
 
 // finishBatch takes in the results of the first commands of a batch.
@@ -97,8 +97,8 @@ func (p *pipeline) finishBatch(results []txn.Result) {
 	if p.lacksRoom(l.ops[0], results[0].Reply) {
 		results[0] = txn.Result{Err: errReadDropped}
 	}
-	if l.ops[0].persists {
-		p.retries.takeBatch(results)
+	if l.sentPatient() {
+		p.retries.takeResults(results)
 		return
 	} else if results[0].Err != nil && p.withholds(l, results[0].Err) {
 		return

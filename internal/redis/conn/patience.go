@@ -12,7 +12,7 @@ import (
 // Several libraries take a failed read for a missing key. So the failure of a read that is alone on its connection is
 // withheld, and the read is tried again in its turn. It gets that failure once it would hold up another command, once
 // its client has closed, or at the end of a hold that the operator has set. journal/lone-reads-wait.md has the options.
-// A worker's command waits in the same way, in any company: see workers.go.
+// A patient command waits in the same way, in any company: see workers.go.
 
 // A try follows a failure after an eighth of the time that its read has waited, within these.
 const leastRest, mostRest = 20 * time.Millisecond, time.Second
@@ -44,10 +44,10 @@ func mayPass(err error) bool {
 // timeToWait returns how long the connection's first command may still wait.
 func (p *pipeline) timeToWait() time.Duration {
 	o := p.ops.Front()
-	if !o.patient || p.hungUp || (!o.persists && (p.ops.Len() > 1 || p.company > 1 || p.followed)) {
+	if !o.mayWait || p.hungUp || (!o.patient && (p.ops.Len() > 1 || p.company > 1 || p.followed)) {
 		return 0
 	} else if o.doubt != nil {
-		return max(o.doubt.sentAt+doubtfulFor-p.now, 0)
+		return max(o.doubt.until-p.now, 0)
 	}
 	return max(min(p.shared.longestWait-(p.now-o.came), Never-p.now), 0)
 }
@@ -57,9 +57,6 @@ func (p *pipeline) waits(o *op) bool { return p.vigil != nil && o == p.ops.Front
 
 // withholds takes in that a lane's call, batch or job has failed, and reports whether that concerns only a read's vigil.
 func (p *pipeline) withholds(l *lane, err error) bool {
-	for _, o := range l.ops[:l.sent] {
-		p.retries.noteTry(o, err)
-	}
 	if p.waits(l.ops[0]) && p.vigil.cut {
 		p.yield()
 		return true
@@ -119,7 +116,7 @@ func (p *pipeline) yield() {
 func (p *pipeline) keepVigil() {
 	v := p.vigil
 	l, over := v.lane, p.timeToWait() == 0
-	if l.ops[0].persists {
+	if l.ops[0].patient {
 		p.retries.sound()
 	}
 	if v.resting && v.tryAt == 0 {
@@ -135,7 +132,7 @@ func (p *pipeline) keepVigil() {
 		l.sent = 1
 		p.inFlight++
 		p.yield()
-	case l.sent > 1 && !l.ops[0].persists: // it shares a call, and its fate
+	case l.sent > 1 && !l.ops[0].patient: // it shares a call, and its fate
 		p.endVigil()
 	case over && !v.cut:
 		v.cut = true
@@ -146,7 +143,7 @@ func (p *pipeline) keepVigil() {
 	case !v.resting || p.now < orNever(v.tryAt):
 	case v.seat != nil:
 		p.pingShard()
-	case l.ops[0].persists && (p.retries.distrusts(l.ops[0]) || p.host.Traffic().Unheard > heardWithin):
+	case l.ops[0].patient && (p.retries.distrusts(l.ops[0]) || p.host.Traffic().Unheard > heardWithin):
 		v.tryAt = p.now + heardWithin/5
 	default:
 		v.resting, l.sent = false, 0

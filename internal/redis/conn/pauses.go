@@ -3,7 +3,7 @@ package conn
 import "time"
 
 // A gateway that stands still sounds no client, and its machine may lose a close. Afterwards a client that waits looks like one that has
-// gone on elsewhere. Others' writes are then refused. A worker's wait, and their client is sounded, until its kernel would have sent the close again.
+// gone on elsewhere. Ordinary writes are then refused. Patient writes wait, and their client is sounded, until its kernel would have sent the close again.
 // Since that doubles its waits, it does so within the length of the pause, and once more within three times that.
 
 // A kernel's first wait before it sends again is under firstResend, and none is over longestResend.

@@ -50,19 +50,21 @@ type op struct {
 	fenced bool
 	// behindFence is its txn.Request.Fenced, for the tags that it does not name.
 	behindFence func(tag uint64) bool
-	// patient means that it may wait, if it is alone. One that persists is a worker's, and may in any company.
-	patient, persists bool
-	// guarded is its library's.
+	// mayWait means that it may outlast its hold, if it is alone. A patient op may in any company.
+	mayWait, patient bool
+	// guarded means that it is a patient script with one of Options.GuardedKeys.
 	guarded bool
+	// identity is not zero for a patient write that would apply again if its client sent it again.
+	identity uint64
 	// inTurn is its txn.Request.InTurn.
 	inTurn bool
-	// insured means that it has a token of the gateway's, and hidesToken that its reply ends with one for that.
-	insured, hidesToken bool
+	// insured means that it has a hidden token. That may be a datedToken, and hidesToken means that the reply ends with an OK for it.
+	insured, datedToken, hidesToken bool
+	// recorded means that it is a read which was given a token, and travels as a write.
+	recorded bool
 	// forbidden means that its user has lost a right to it since it came.
 	forbidden bool
-	// endsCall means that its token may fail it, so that nothing behind it may run before that is known.
-	endsCall bool
-	doubt    *doubt
+	doubt     *doubt
 	// closes means that the connection ends in place of its reply.
 	closes bool
 	// job, if not nil, is in place of a body.
@@ -110,7 +112,6 @@ type pipeline struct {
 	host   Host
 	id     int64
 	labels atomic.Pointer[labels]
-	habits habits
 	now    time.Duration
 	in     *input
 	// at is a place in the input that is not after the ops being added.
@@ -282,6 +283,9 @@ func (p *pipeline) add(o op) {
 func (p *pipeline) answer(o *op, reply []byte) {
 	if p.waits(o) {
 		p.endVigil()
+	}
+	if o.identity != 0 && !hasCode(reply, notApplied) {
+		p.volley.exposed = true
 	}
 	if o.hidesToken {
 		reply = command.WithoutTokensReply(reply)

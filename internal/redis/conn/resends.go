@@ -16,17 +16,22 @@ import (
 // So a gateway remembers how a pipeline began whose client has left it after its hold. The next that begins with the same bytes does
 // not run, and its writes get UNKNOWN. That is true of a resend, and of another caller's too.
 // It is forgotten once one has had those replies, since a resend may be left in its turn.
+//
+// A patient write can outlast any timeout, alone or among other callers' commands. So if its client leaves while it may have applied,
+// the write itself is remembered too, and the next equal write gets UNKNOWN. If it is sure not to have applied, its resend waits in its place.
 
 const (
 	// openingBytes of a pipeline come in its first packet.
 	openingBytes = 1 << 10
 	// resendTime outlasts the pause of a library that sends again.
 	resendTime = 2 * time.Second
+	// patientResendTime outlasts the later and longer pauses, in an outage that needs several resends.
+	patientResendTime = 12 * time.Second
 	// mostAbandoned bounds those that are remembered.
 	mostAbandoned = 1 << 12
 )
 
-// opening tells one pipeline from most others.
+// opening tells one pipeline from most others. A patient write's has no bytes, and its identity as the digest.
 type opening struct {
 	user   string
 	db     command.DB
@@ -55,17 +60,17 @@ type abandoned struct {
 
 type leftVolley struct {
 	opening
-	at time.Duration
+	until time.Duration
 }
 
-func (a *abandoned) add(o opening, now time.Duration) {
+func (a *abandoned) add(o opening, now, life time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for len(a.left) > 0 && (len(a.left) >= mostAbandoned || now-a.left[0].at >= resendTime) {
+	for len(a.left) > 0 && (len(a.left) >= mostAbandoned || now >= a.left[0].until) {
 		a.left = a.left[1:]
 	}
-	a.left = append(a.left, leftVolley{o, now})
-	a.until.Store(int64(now + resendTime))
+	a.left = append(a.left, leftVolley{o, now + life})
+	a.until.Store(max(a.until.Load(), int64(now+life)))
 }
 
 // find reports whether a volley with some opening was left just now, and may forget that one.
@@ -75,7 +80,7 @@ func (a *abandoned) find(o opening, now time.Duration, forget bool) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	i := slices.IndexFunc(a.left, func(v leftVolley) bool { return v.opening == o && now-v.at < resendTime })
+	i := slices.IndexFunc(a.left, func(v leftVolley) bool { return v.opening == o && now < v.until })
 	if i >= 0 && forget {
 		a.left = slices.Delete(a.left, i, i+1)
 	}
@@ -110,10 +115,40 @@ func (v *volley) noteOutput(p *pipeline) {
 	}
 }
 
-// leave is for when the client has closed. A lone command is answered within its hold, or waits because its client wants that.
+// guardResend is for the op of a client's command or transaction. It refuses a patient write that repeats one which was left.
+func (c *session) guardResend(o *op, args command.Args) {
+	p := c.pipe
+	if !o.write || command.HasToken(args) {
+		return
+	} else if !c.patient {
+		p.volley.exposed = true
+		return
+	}
+	o.identity = xxhash.Sum64(command.Append([]byte(c.login.user.Name), c.tx.db.In(args)...))
+	write := opening{digest: o.identity}
+	if c.shared.abandoned.find(write, p.now, false) {
+		o.refusal = errResent
+		c.shared.abandoned.find(write, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
+	}
+}
+
+// leave is for when the client has closed. One that closes at once has not timed out.
 func (v *volley) leave(p *pipeline) {
-	if v.exposed && p.company > 1 && cmp.Or(v.waitsSince, p.now)-v.began > p.shared.WriteHold && !p.caughtUp() {
-		p.shared.abandoned.add(v.opening, p.now)
+	timeout, life := p.shared.WriteHold, resendTime
+	if p.retries.watching() {
+		timeout, life = stallTime, patientResendTime
+	}
+	if cmp.Or(v.waitsSince, p.now)-v.began <= timeout {
+		return
+	}
+	if v.exposed && p.company > 1 && !p.caughtUp() {
+		p.shared.abandoned.add(v.opening, p.now, life)
+	}
+	for i, o := range p.queue.ops {
+		inFlight := i < p.queue.sent && p.inFlight > 0
+		if o.identity != 0 && (inFlight || o.doubt != nil) {
+			p.shared.abandoned.add(opening{digest: o.identity}, p.now, life)
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
 )
 
 // abandon sends a pipeline that is served for longer than the 3 s after which its client closes.
@@ -108,4 +110,62 @@ func TestAResendIsKnownAfterABlockingCommandAndAfterOthers(t *testing.T) {
 			w.finish()
 		})
 	}
+}
+
+// Its library times out, and sends it again on a new connection. Other callers may have shared the first.
+func TestAResendOfAWaitingWriteDoesNotApplyAgain(t *testing.T) {
+	for _, c := range []struct {
+		timeout, pause time.Duration
+		before, sent   []string
+	}{
+		{timeout: 5 * time.Second, sent: []string{"incr rq:n"}},
+		{timeout: time.Second, sent: []string{"incr rq:n"}},
+		{timeout: 5 * time.Second, pause: 8 * time.Second, sent: []string{"incr rq:n"}},
+		{timeout: 5 * time.Second, before: []string{"get cart"}, sent: []string{"incr rq:n", "incr rq:n"}},
+		{timeout: 5 * time.Second, sent: []string{"multi", "incr rq:n", "exec"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			ends := w.Mono() + 6*time.Second
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if result := apply(); !call.Write || w.Mono() >= ends {
+					return result
+				}
+				time.Sleep(writeHold)
+				return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+			}
+			first := w.dial()
+			first.send(slices.Concat(c.before, c.sent)...)
+			w.run(c.timeout)
+			first.close()
+			w.run(c.pause)
+			got := w.dial().ask(c.sent...)
+			w.run(10 * time.Second)
+			applied := strings.Count(strings.Join(c.sent, " "), "incr")
+			if count := w.dial().ask("get rq:n"); !strings.HasPrefix(got, "-UNKNOWN") || count != "$"+strconv.Itoa(applied) {
+				t.Errorf("%+v: the resend got %s, and the count is %s", c, got, count)
+			}
+			if got := w.dial().ask("incr rq:n"); got != strconv.Itoa(applied+1) {
+				t.Errorf("%+v: the next write got %s", c, got)
+			}
+			w.finish()
+		})
+	}
+}
+
+// As on a parked shard.
+func TestAResendOfAWriteThatWasOnlyRefusedWaitsInItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, pipeline := newWorld(t, 1, Options{}), []string{"incr rq:a", "incr rq:b"}
+		w.refusals = 1
+		w.after(10*time.Second, func() { w.refusals = 0 })
+		first := w.dial()
+		first.send(pipeline...)
+		w.run(3 * time.Second)
+		first.close()
+		if got := w.dial().ask(pipeline...); got != "1" {
+			t.Errorf("it got %s", got)
+		}
+		w.finish()
+	})
 }

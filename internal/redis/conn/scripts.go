@@ -75,7 +75,7 @@ func (c *session) routeScript(args, eval command.Args) error {
 	lookUp := func(call Caller, within time.Duration) ([]byte, error) {
 		return s.scriptStore(call, within).Script(sha)
 	}
-	c.work(op{hash: noKeys, patient: c.persists() || (!command.Lookup(args[0]).Has(command.Write) && !c.tx.open)}, lookUp, func(source []byte, err error) {
+	c.work(op{hash: noKeys, mayWait: c.patient || (!command.Lookup(args[0]).Has(command.Write) && !c.tx.open)}, lookUp, func(source []byte, err error) {
 		if err != nil {
 			c.refuse(readFailure(err), args, true)
 			return
@@ -93,7 +93,8 @@ func (c *session) script(args command.Args) ([]byte, error) {
 		return nil, err
 	}
 	s := c.shared
-	return c.answerBy(op{hash: noKeys, patient: c.worker}, args, func(call Caller, within time.Duration) ([]byte, error) {
+	// Storing a script twice does no harm, so it may wait as a read does.
+	return c.answerBy(op{hash: noKeys, mayWait: true}, args, func(call Caller, within time.Duration) ([]byte, error) {
 		store := s.scriptStore(call, within)
 		if sub == "load" {
 			sha, err := store.LoadScript(args[2])

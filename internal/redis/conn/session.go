@@ -25,21 +25,18 @@ type session struct {
 	pipe   *pipeline
 	reader *resp.Reader
 
-	proto               resp.Proto
-	trusted             bool
-	login               login
-	greeted             time.Duration // when the wait for a password began
-	known               atomic.Bool
-	quitting            bool
-	optedOut, impatient bool // by its name
-	// libraries are those that it may belong to. Worker means that the command in hand does, and wholly that all do. Guarded is that library's.
-	libraries               []library
-	worker, wholly, guarded bool
-	// movable means that the client wants to be told of a successor.
-	movable bool
-	tx      transaction
-	queued  hoard // by an open transaction
-	mailbox mailbox
+	proto    resp.Proto
+	trusted  bool
+	login    login
+	greeted  time.Duration // when the wait for a password began
+	known    atomic.Bool
+	quitting bool
+	wishes   wishes
+	// wantsNotices means that the client has asked to be told of a successor.
+	wantsNotices bool
+	tx           transaction
+	queued       hoard // by an open transaction
+	mailbox      mailbox
 	// publisher numbers its messages.
 	publisher command.Publisher
 	// poppedLater means that its last pop of several keys found the first empty.
@@ -51,6 +48,8 @@ type session struct {
 	came, began time.Duration
 	// counted means that it is in the pipeline's company.
 	counted bool
+	// patient and guarded are for its ops.
+	patient, guarded bool
 	// blocking means that it is a blocker's.
 	blocking bool
 	// then, unless it is nil, goes on with it once ready. Until then its words stay, and no other is taken.
@@ -63,7 +62,6 @@ type session struct {
 
 func (c *session) init(s *Shared, p *pipeline, r *resp.Reader) {
 	c.shared, c.pipe, c.reader, c.proto, c.greeted = s, p, r, resp.RESP2, p.now
-	c.libraries = unnamedLibraries
 	p.labels.Store(&labels{opened: p.now})
 	c.logOut()
 }
@@ -114,9 +112,10 @@ func (c *session) resume() bool {
 // so far have ended. A function, if given, runs when every command up to this one is answered.
 func (c *session) enqueue(o op, then func()) {
 	c.count()
-	o.came, o.queued, o.patient = c.came, c.began, o.patient && !c.impatient
-	if o.patient && c.persists() {
-		o.persists, o.ordered, o.guarded = true, true, c.guarded
+	o.came, o.queued = c.came, c.began
+	o.mayWait = o.mayWait && !c.wishes.impatient
+	if o.mayWait && c.patient {
+		o.patient, o.ordered, o.guarded = true, true, c.guarded
 	}
 	o.behindFence = o.fencesOnUndeclared(c.pipe)
 	if lifted := c.pipe.fencesOn(&o); lifted != nil {
@@ -132,7 +131,7 @@ func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
 		c.sendAt = began + briefFence
 	}
 	// A fence can outlast a hold. A lone write must be answered before its client sends it again.
-	if o.write && !o.patient && c.pipe.company == 1 && !c.reader.Midway() {
+	if o.write && !o.mayWait && c.pipe.company == 1 && !c.reader.Midway() {
 		c.pausedUntil = began + c.shared.WriteHold
 	}
 	c.awaitWithRight(&o, func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {

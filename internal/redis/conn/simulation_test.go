@@ -33,6 +33,8 @@ type caller struct {
 	varied bool
 	// cramped means that others hold so much memory that a pipeline cannot wait.
 	cramped bool
+	// mixed means that only some of its keys are patient.
+	mixed bool
 	// rounds is how many more batches it sends.
 	rounds int
 	// batch is what is under way, since sent.
@@ -64,6 +66,7 @@ type request struct {
 	number int
 	write  bool
 	strays bool
+	resent bool
 	batch  []*request
 	// reply is empty if the caller did not wait for it.
 	reply string
@@ -71,9 +74,14 @@ type request struct {
 
 func (r *request) failed() bool { return strings.HasPrefix(r.reply, "-") }
 
+func (r *request) patient() bool {
+	return slices.ContainsFunc(r.keys, func(key string) bool { return strings.HasPrefix(key, "rq:") })
+}
+
 func (r *request) confirmed() bool { return r.reply != "" && !r.failed() }
 
-func (c *caller) dial() {
+// dial opens a new connection, and sends some requests again, if any are given.
+func (c *caller) dial(again ...*request) {
 	l, s := c.line, c.w.dial()
 	l.socket, l.takers = s, nil
 	s.onReply = func() {
@@ -90,11 +98,11 @@ func (c *caller) dial() {
 			c.w.after(0, other.next)
 		}
 	}
-	switch l.impatient = c.w.random.IntN(4) == 0; {
+	switch l.impatient = again == nil && c.w.random.IntN(4) == 0; {
+	case again != nil:
+		c.play(again...)
 	case l.impatient:
 		c.play(&request{text: "client setname " + []string{"impatient", "impatient:unordered"}[c.w.random.IntN(2)]})
-	case strings.HasPrefix(c.keys[0], "rq:"):
-		c.play(&request{text: "client setinfo lib-name redis-py"})
 	case c.varied && c.w.random.IntN(2) == 0:
 		c.play(&request{text: "client setname unordered"})
 	case c.w.random.IntN(2) == 0: // at once, on any key that it has just given up
@@ -161,7 +169,9 @@ func (c *caller) next() {
 		s.pauseReader(true)
 		c.w.after(c.w.upTo(longestPause), func() { s.pauseReader(false) })
 	}
-	if c.play(batch...); random.IntN(2) == 0 {
+	if c.play(batch...); length == 1 && padding == 0 && batch[len(batch)-1].patient() && !c.line.impatient && random.IntN(2) == 0 {
+		c.w.after(time.Second+c.w.upTo(4*time.Second), func() { c.resend(batch) })
+	} else if random.IntN(2) == 0 {
 		c.w.after(c.w.upTo([]time.Duration{0, ms, 5 * ms, 100 * ms, 3 * time.Second}[random.IntN(5)]), func() {
 			if len(c.batch) > 0 && c.batch[0] == batch[0] {
 				c.batch = nil
@@ -169,6 +179,16 @@ func (c *caller) next() {
 				c.dial()
 			}
 		})
+	}
+}
+
+// resend is a library's timeout. No gateway could know of a reply that crosses the close, so that is left out.
+func (c *caller) resend(batch []*request) {
+	if len(c.batch) > 0 && c.batch[0] == batch[0] && c.line.conn.pipe.retries.watching() {
+		c.batch = nil
+		batch[len(batch)-1].resent = true
+		c.line.close()
+		c.dial(batch...)
 	}
 }
 
@@ -220,9 +240,12 @@ func (c *caller) judge(r *request, reply resp.Value) {
 		t.Fatalf("a reply is out of its place: %s got %s", r.text, r.reply)
 	case alone && !r.write && !c.line.impatient && r.failed():
 		t.Fatalf("a lone read has failed: %s got %s after %v", r.text, r.reply, took)
-	case r.keys != nil && r.failed() && !c.line.impatient && !c.cramped && strings.HasPrefix(c.keys[0], "rq:"):
+	case r.resent && r.write && strings.HasPrefix(r.reply, "-UNKNOWN"):
+		return
+	// In a mixed pipeline, a write may be behind a failed one.
+	case r.patient() && r.failed() && !c.line.impatient && !c.cramped && (!c.mixed || !r.write):
 		t.Fatalf("a worker's command has failed: %.10s got %s after %v", r.text, r.reply, took)
-	case alone && r.write && !c.line.impatient && strings.HasPrefix(c.keys[0], "rq:"):
+	case alone && r.write && !c.line.impatient && r.patient():
 		// A large one may find no memory to wait in, and an earlier pipeline may have left a ban.
 		if r.failed() && len(r.text) < leastBytes && r.reply != fmt.Sprintf("%.60s", "-"+errBehind) {
 			t.Fatalf("a worker's write has failed: it got %s after %v", r.reply, took)
@@ -282,11 +305,17 @@ type crowd struct {
 	// perLine is how many share a connection.
 	perLine int
 	varied  bool
-	// prefix starts their keys.
-	prefix string
+	// keys start the names of each caller's.
+	keys [3]string
 }
 
-var crowds = []crowd{{"plain", 1, false, ""}, {"varied", 1, true, ""}, {"shared", 2, true, ""}, {"workers", 1, true, "rq:"}}
+var crowds = []crowd{
+	{"plain", 1, false, [3]string{"a", "b", "c"}},
+	{"varied", 1, true, [3]string{"a", "b", "c"}},
+	{"shared", 2, true, [3]string{"a", "b", "c"}},
+	{"workers", 1, true, [3]string{"rq:a", "rq:b", "rq:c"}},
+	{"mixed", 1, true, [3]string{"rq:a", "b", "c"}},
+}
 
 // simulate plays a seed, and returns a digest of all that the callers were told.
 func simulate(t *testing.T, seed uint64, kind crowd) (digest uint64) {
@@ -305,7 +334,10 @@ func simulate(t *testing.T, seed uint64, kind crowd) (digest uint64) {
 			if i%kind.perLine == 0 {
 				line = &sharedLine{}
 			}
-			callers[i] = &caller{w: w, line: line, varied: kind.varied, cramped: ballast > 0, rounds: 20, keys: []string{fmt.Sprint(kind.prefix, "a", i), fmt.Sprint(kind.prefix, "b", i), fmt.Sprint(kind.prefix, "c", i)}}
+			callers[i] = &caller{w: w, line: line, varied: kind.varied, cramped: ballast > 0, mixed: kind.name == "mixed", rounds: 20}
+			for _, key := range kind.keys {
+				callers[i].keys = append(callers[i].keys, fmt.Sprint(key, i))
+			}
 			if line.callers = append(line.callers, callers[i]); line.socket == nil {
 				callers[i].dial()
 			} else {

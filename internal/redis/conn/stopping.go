@@ -1,8 +1,6 @@
 package conn
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -11,22 +9,12 @@ import (
 const (
 	// DrainLimit is how long a stopping gateway waits for its clients. For the last answerTime of that, it only fails their commands.
 	DrainLimit, answerTime = 14 * time.Second, time.Second
-	// lookGrace is how long an idle connection stays, if its client looks for a close before each command. A close that
+	// lookGrace is how long an idle connection stays. Many clients look for a close before each command. A close that
 	// follows a reply at once is seen by that look. At any other moment it may cross a command, which Django takes for a missing session.
 	lookGrace = time.Second
 	// moveGrace is how long clients get to switch to the successor.
 	moveGrace = 5 * time.Second
 )
-
-// safeMovers are the libraries that are known to move to a successor safely. node-redis is not one: it loses a WATCH or a SELECT,
-// cuts a MULTI in two, and may never reconnect. It can also be set to give no name, so a list of the unsafe ones would not do.
-// Nor is ioredis: it cuts an open MULTI in two, and forgets for good the address that it was given.
-var safeMovers = []string{"go-redis", "redis-py"}
-
-func movesSafely(library string) bool {
-	name, _, _ := strings.Cut(library, "(") // after which a framework adds its own
-	return slices.Contains(safeMovers, name)
-}
 
 // Stop begins the end of a gateway. Each connection must then be told.
 func (s *Shared) Stop() {
@@ -38,12 +26,13 @@ func (s *Shared) Stop() {
 func (c *Conn) Stop() {
 	p, s := &c.pipe, c.pipe.shared
 	p.failsAt = time.Duration(s.failsAt.Load())
-	if c.stopAt = p.now; c.session.movable && movesSafely(p.labels.Load().library) && !p.ended {
+	c.stopAt = p.now
+	if c.session.wantsNotices && c.session.wishes.movable && !p.ended {
 		c.stopAt += moveGrace
 		notice := resp.AppendBulk([]byte(">4\r\n"), "MOVING")
 		notice = resp.AppendInt(resp.AppendInt(notice, int64(s.started.Wall)), int64(moveGrace/time.Second))
 		p.push(resp.AppendBulk(notice, s.Successor))
-	} else if p.habits.looksFirst && p.settled() && !c.in.stalled {
+	} else if p.settled() && !c.in.stalled {
 		c.stopAt, c.stopsBehindReply = p.now+lookGrace, true
 	}
 }
@@ -60,7 +49,7 @@ func (c *Conn) stopsAt() time.Duration {
 
 func (c *Conn) stops() bool { return c.pipe.now >= c.stopsAt() }
 
-// failAll gives up reads as well as writes, and lets no further call start. Their errors are still written, up to a worker's first.
+// failAll gives up reads as well as writes, and lets no further call start. Their errors are still written, up to the first of a patient command.
 func (p *pipeline) failAll() {
 	p.left, p.over, p.failsAt = true, true, 0
 	if p.hangUp(); p.batched {

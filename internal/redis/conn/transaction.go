@@ -21,6 +21,9 @@ type transaction struct {
 	// failedWatch is the digest of the WATCH that alone has doomed it, while nothing has been read since. To repeat that one mends it.
 	failedWatch [sha256.Size]byte
 
+	// patient means that a queued command or a WATCH was.
+	patient bool
+
 	write    bool
 	tags     tags
 	tokens   []byte
@@ -65,6 +68,7 @@ func (c *session) admitTags(spec *command.Spec, args command.Args) error {
 		return command.ErrRequestSize
 	}
 	c.tx.tags = on
+	c.tx.patient = c.tx.patient || c.patient
 	return nil
 }
 
@@ -114,6 +118,8 @@ func (c *session) exec(command.Args) ([]byte, error) {
 		return nil, resp.Error("EXECABORT Transaction discarded because of previous errors.")
 	}
 	args, o := command.Transaction(t.tokens, t.commands), op{hash: t.tags.first(), others: t.tags.others, write: t.write}
+	c.patient = c.patient || t.patient
+	c.guardResend(&o, args)
 	if t.selects == nil || *t.selects == t.db {
 		c.submit(o, args, nil)
 		return nil, nil
@@ -152,7 +158,7 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 	}
 	var tokens [][]byte
 	db := c.tx.db
-	c.work(op{hash: noKeys, patient: c.worker}, func(call Caller, _ time.Duration) (_ []byte, err error) {
+	c.work(op{hash: noKeys, mayWait: c.patient}, func(call Caller, _ time.Duration) (_ []byte, err error) {
 		tokens, err = command.Watch(db, args[1:], func(tag uint64, write bool, body []byte) ([]byte, error) {
 			result := call(router.Call{Tag: tag, Write: write, Body: body})
 			return result.Body, result.Err
@@ -167,11 +173,7 @@ func (c *session) watch(args command.Args) ([]byte, error) {
 
 // watched takes in the outcome of a WATCH.
 func (c *session) watched(args command.Args, tokens [][]byte, err error) ([]byte, error) {
-	if err != nil && c.pipe.habits.raises && !c.pipe.in.pending() && len(c.tx.tokens) == 0 && !c.tx.doomed {
-		c.endTransaction()
-		c.add(op{refusal: readFailure(err)}, nil)
-		return nil, nil
-	} else if err != nil || c.tx.doomed {
+	if err != nil || c.tx.doomed {
 		digest := sha256.Sum256(command.Append(nil, args[1:]...))
 		sound := !c.tx.doomed || c.tx.failedWatch == digest
 		if err != nil {

@@ -3,61 +3,114 @@ package conn
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
-// A worker's commands (libraries.go) persist: to them an outage is a pause. One that fails stays in the queue, with all behind it,
-// and waits as a lone read does. Each write gets a token of the gateway's own, so that it applies once even if a try has ended as UNKNOWN.
+// A patient command sees an outage as a pause. A command is patient if it names a patient key (patientkeys.go), or if its
+// connection's name says so. When a try fails, the command stays in the queue, with all behind it, and waits as a lone read does.
+// A patient write gets a hidden token, so that it applies once even if a try has ended as UNKNOWN.
 
 const (
-	// A write that may have applied is tried for doubtfulFor after it was sent, which is well within its token's life.
-	workerTokenLife, doubtfulFor = 2 * time.Minute, time.Minute
+	// doubtfulFor is how long a write in doubt is tried again below cluster.Format8, where its token expires unnoticed.
+	doubtfulFor = command.HiddenTokenLife / 2
 	// A try begins only if the client's machine was heard within heardWithin, so none lands long after its connection was lost unseen.
 	heardWithin = 500 * time.Millisecond
 	// A client counts as gone after longestSilence. It may be if the gateway has stood still for that long: see pauses.go.
 	longestSilence, watchEvery = 3 * time.Second, 500 * time.Millisecond
 )
 
-// persists reports whether the command in hand does.
-func (c *session) persists() bool {
-	return c.worker && !c.impatient && c.shared.longestWait == Never
+// notePatience applies the settings to the command in hand. No earlier command has a part in that.
+func (c *session) notePatience(spec *command.Spec, args command.Args) {
+	allowed := !c.wishes.impatient && c.shared.longestWait == Never
+	c.patient = allowed && (c.wishes.patient || c.shared.patientKeys.match(spec, args))
+	c.guarded = c.patient && spec.Has(command.Script) && c.shared.guardedKeys.match(spec, args)
 }
 
-// insure returns the words of an op, with a token if it is a write that persists and can have one.
-func (c *session) insure(o *op, args command.Args) command.Args {
-	if !o.write || !c.persists() {
-		return args
+// insure returns the words of an op with a hidden token, or as they are if the op cannot have one.
+func (s *Shared) insure(o *op, args command.Args) command.Args {
+	var born cluster.Millis
+	if s.Backend.Format() >= cluster.Format8 {
+		born = s.Backend.Time()
 	}
-	s := c.shared
-	once := command.Args{[]byte("once"), fmt.Appendf(nil, "%s%x:%x", command.HiddenPrefix, s.Session, s.tokens.Add(1)), []byte("px"), strconv.AppendInt(nil, workerTokenLife.Milliseconds(), 10)}
+	once := command.HiddenOnce(s.Session, s.tokens.Add(1), born)
 	insured, addsReply := command.WithToken(args, once, o.others != nil)
-	if o.patient = true; insured == nil {
+	if insured == nil {
 		return args
 	}
-	o.insured, o.hidesToken, o.endsCall = true, addsReply, addsReply
+	o.insured = true
+	o.datedToken = born != 0
+	o.hidesToken = addsReply
 	return insured
 }
 
-// retrier decides what follows a try at a pipeline's commands that persist.
+// retrier decides what follows a try at a pipeline's patient commands.
 type retrier struct {
 	*pipeline
 	// stopSounding is from Host.Sound, or nil.
 	stopSounding func()
 	pause        pause
-	// reconnects is its library's.
-	reconnects bool
 }
 
-// dropsToken takes an op's token away if its reply may be due to that alone, and reports whether it is to be sent again.
+// recordReads is for a new write. The patient reads between it and an unsent write get tokens too, which record their replies.
+// They travel as writes from then on, so a pipeline that alternates reads and writes still fits in one call: see companions.
+func (p *retrier) recordReads() {
+	unsent := p.queue.ops[p.queue.sent:]
+	from := len(unsent)
+	for from > 0 && !unsent[from-1].write {
+		from--
+	}
+	if from == 0 || p.shared.Backend.Format() < cluster.Format8 {
+		return
+	}
+	for _, o := range unsent[from:] {
+		if !o.patient || o.job != nil || o.spans() {
+			continue
+		}
+		body := command.Rewrite(o.body, func(args command.Args) command.Args { return p.shared.insure(o, args) })
+		p.charge(len(body) - len(o.body))
+		o.body = body
+		o.write, o.recorded = o.insured, o.insured
+	}
+}
+
+// companions returns the first of some ops that may share a call or a batch. A call with a patient command may be made
+// again after it has applied. So no write follows a patient read, which would then see that write.
+func companions(ops []*op) []*op {
+	var hasPatient, hasPatientRead, hasWrite bool
+	for i, o := range ops {
+		hasPatient = hasPatient || o.patient
+		hasWrite = hasWrite || o.write
+		switch {
+		case o.write && hasPatientRead:
+			return ops[:i]
+		case hasPatient && hasWrite && !ops[0].write: // a parked shard serves the first read, but only in a call without writes
+			return ops[:i]
+		case o.hidesToken: // its token may abort it, and nothing behind it may run before it has been sent without that
+			return ops[:i+1]
+		}
+		hasPatientRead = hasPatientRead || (o.patient && !o.write)
+	}
+	return ops
+}
+
+// dropsToken handles a reply that may be due to the op's token alone, and reports whether it was one.
+// The op is then sent again without its token, unless an earlier try may have applied.
 func (p *retrier) dropsToken(o *op, reply []byte) bool {
-	return o.insured && (command.MayFitWithoutToken(reply) || (o.hidesToken && bytes.HasPrefix(reply, []byte("-EXECABORT")))) && p.uninsure(o)
+	switch {
+	case !o.insured:
+		return false
+	case o.doubt != nil && command.TokenTooOld(reply):
+		p.refuse(o, o.doubt.failure)
+		return true
+	}
+	aborted := o.hidesToken && bytes.HasPrefix(reply, []byte("-EXECABORT"))
+	return (aborted || command.MayFitWithoutToken(reply)) && p.uninsure(o)
 }
 
 // uninsure takes an op's token away, and reports whether it had one that it does not need.
@@ -65,38 +118,28 @@ func (p *retrier) uninsure(o *op) bool {
 	if !o.insured || o.doubt != nil {
 		return false
 	}
-	bare := command.WithoutToken(o.body)
+	bare := command.Rewrite(o.body, command.WithoutToken)
 	p.charge(len(bare) - len(o.body))
 	o.body, o.insured, o.hidesToken = bare, false, false
 	return true
 }
 
-// follows reports whether an op may share a call or a batch with the one before it. If those persist, it may be made again after
-// it has applied, and a read must not then see a write that came behind it.
-func (o *op) follows(before *op) bool {
-	return o.persists == before.persists && !before.endsCall && (!o.persists || !o.write || (before.write && before.insured == o.insured))
-}
-
-// companions returns the first of some ops that may go together.
-func companions(ops []*op) []*op {
-	n := 1
-	for n < len(ops) && ops[n].follows(ops[n-1]) {
-		n++
-	}
-	return ops[:n]
-}
-
-// doubt is the first UNKNOWN of a write that is tried again, and when that try was sent. No later refusal takes it back.
+// doubt is the first UNKNOWN of a write that is tried again. No later refusal takes it back.
 type doubt struct {
 	failure error
-	sentAt  time.Duration
+	// until is when the tries must end, or Never.
+	until time.Duration
 }
 
 // noteTry takes in how a try at an op has failed.
 func (p *retrier) noteTry(o *op, err error) {
-	switch cause, routed := errors.AsType[*router.Error](err); {
+	cause, routed := errors.AsType[*router.Error](err)
+	switch {
 	case o.insured && o.doubt == nil && errors.Is(err, router.ErrUnknown):
-		o.doubt = &doubt{err, o.lane.sentAt}
+		o.doubt = &doubt{failure: err, until: o.lane.sentAt + doubtfulFor}
+		if o.datedToken {
+			o.doubt.until = Never
+		}
 	case routed && cause.Full: // which would take a pop, but not its token
 		p.uninsure(o)
 	}
@@ -107,22 +150,42 @@ func (o *op) mayRepeat(err error) bool {
 	return mayPass(err) && (!o.write || o.insured || errors.Is(err, router.ErrNotApplied))
 }
 
-// takeBatch is the end of finishBatch for commands that persist. A write can follow a failure only if both have applied.
-func (p *retrier) takeBatch(results []txn.Result) {
-	l, stays := &p.queue, false
-	first := l.ops[0]
+// sentPatient reports whether a lane's call or batch has a patient command.
+func (l *lane) sentPatient() bool {
+	return slices.ContainsFunc(l.ops[:l.sent], func(o *op) bool { return o.patient })
+}
+
+// takeResults ends a call or a batch that has a patient command. An op that gets no reply here stays in the queue.
+func (p *retrier) takeResults(results []txn.Result) {
+	l := &p.queue
+	lastApplied := -1 // of the writes that have applied, or may have
 	for i, r := range results {
-		switch o := l.ops[i]; {
-		case r.Err != nil && o.mayRepeat(r.Err):
-			p.noteTry(o, r.Err)
-			stays = true
-		case stays && !o.write, i == len(results)-1 && p.dropsToken(o, r.Reply):
+		if l.ops[i].write && !errors.Is(r.Err, router.ErrNotApplied) {
+			lastApplied = i
+		}
+	}
+	behindFailure := false
+	for i, r := range results {
+		o := l.ops[i]
+		p.noteTry(o, r.Err)
+		switch {
+		case behindFailure && i > lastApplied: // it has had no effect, and goes again in its turn
+		case r.Err != nil && o.patient && o.mayRepeat(r.Err):
+		case i == len(results)-1 && p.dropsToken(o, r.Reply):
 		default:
 			p.takeResult(o, r)
 		}
+		behindFailure = behindFailure || r.Err != nil
 	}
-	if !first.answered() && results[0].Err != nil {
-		if l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 1; p.withholds(l, results[0].Err) {
+	first, failure := l.ops[0], results[0].Err
+	switch {
+	case failure == nil:
+	case first.answered():
+		p.noteFailure(l)
+	default:
+		l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 1
+		p.spreadBans()
+		if p.withholds(l, failure) {
 			return
 		}
 		p.takeResult(first, results[0])
@@ -130,8 +193,8 @@ func (p *retrier) takeBatch(results []txn.Result) {
 	p.endCall(l)
 }
 
-// watching reports whether the first command persists. The connection then has a turn every watchEvery.
-func (p *retrier) watching() bool { return p.ops.Len() > 0 && p.ops.Front().persists && !p.hungUp }
+// watching reports whether the first command is patient. The connection then has a turn every watchEvery.
+func (p *retrier) watching() bool { return p.ops.Len() > 0 && p.ops.Front().patient && !p.hungUp }
 
 func (p *retrier) wake() time.Duration {
 	if p.watching() {
@@ -143,7 +206,7 @@ func (p *retrier) wake() time.Duration {
 // distrusts reports whether an op must wait for a close that a pause may have hidden.
 func (p *retrier) distrusts(o *op) bool { return o.write && !o.guarded && p.pause.hidesClose(p.now) }
 
-// detains begins a vigil in place of a try, if the queue's first command is distrusted, or is in doubt and its token may be forgotten. The latter ends as UNKNOWN.
+// detains begins a vigil in place of a try, if the queue's first command is distrusted, or its time in doubt is over. The latter ends as UNKNOWN.
 func (p *retrier) detains(l *lane) bool {
 	o := l.ops[0]
 	if !p.distrusts(o) && (o.doubt == nil || p.timeToWait() > 0) {
@@ -156,10 +219,9 @@ func (p *retrier) detains(l *lane) bool {
 	return true
 }
 
-// closesFor reports whether an op's failure is to be told by closing the connection, which leaves it unknown. Workers outlast that, unlike an error.
-func (p *retrier) closesFor(o *op) bool {
-	return o.persists && (p.shared.failsAt.Load() != 0 || (o.doubt != nil && p.reconnects))
-}
+// closesFor reports whether an op's failure is to be told by closing the connection, which leaves it unknown.
+// That is for a stopping gateway, since workers outlast a close, unlike an error.
+func (p *retrier) closesFor(o *op) bool { return o.patient && p.shared.failsAt.Load() != 0 }
 
 // sound is for the start of a command's wait. A close can be lost in a cut, and the closed socket answers again before that is resent.
 // So a client that falls silent during the wait counts as gone for good.

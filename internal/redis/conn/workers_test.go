@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -16,10 +17,10 @@ func (w *world) stall(d time.Duration) {
 	w.awayUntil = [shards]time.Duration(slices.Repeat([]time.Duration{w.Mono() + d}, shards))
 }
 
-func (w *world) dialAs(library string) *socket {
+func (w *world) dialAs(name string) *socket {
 	s := w.dial()
-	if library != "" {
-		s.ask("client setinfo lib-name " + library)
+	if name != "" {
+		s.ask("client setname " + name)
 	}
 	return s
 }
@@ -28,7 +29,7 @@ func TestAWorkersWritesOutlastAStallAndApplyOnce(t *testing.T) {
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed, Options{})
-			s := w.dialAs("redis-py")
+			s := w.dialAs("patient")
 			s.ask("rpush rq:queue one two")
 			w.losesSteps = true
 			for _, step := range [][]string{
@@ -51,21 +52,21 @@ func TestAWorkersWritesOutlastAStallAndApplyOnce(t *testing.T) {
 func TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder(t *testing.T) {
 	large := strings.Repeat("v", 2<<20)
 	for name, c := range map[string]struct {
-		driver, want string
-		pipeline     []string
+		name, want string
+		pipeline   []string
 	}{
-		"RQ":          {"redis-py", "[1 $1 2 1 1 $2 3]", []string{"incr rq:a", "get rq:a", "incr rq:a", "incr b", "incr c", "get rq:a", "incr rq:a"}},
-		"a large job": {"redis-py", "[1]", []string{"rpush rq:a " + large}},
-		"Celery":      {"redis-py", "[1 1]", []string{"zadd shop:unacked_index 1 tag", "lpush shop:celery task"}},
-		"Sidekiq":     {"", "[1 1 1]", []string{"eval return(redis.call('incr',KEYS[1])) 1 schedule", "sadd queues default", "lpush queue:default job"}},
-		"BullMQ":      {"ioredis", "[1 2]", slices.Repeat([]string{"eval return(redis.call('incr',KEYS[1]..'x')) 2 bull:q:wait bull:q:stalled"}, 2)},
-		"sharded":     {"node-redis", "[0 0]", []string{"spublish socket.io#/# a", "spublish socket.io#/#room# b"}},
-		"socket.io":   {"node-redis", "[0 0 0]", []string{"publish socket.io#/# a", "publish socket.io-request#/# b", "publish socket.io#/#room# c"}},
+		"RQ":          {"patient", "[1 $1 2 1 1 $2 3]", []string{"incr rq:a", "get rq:a", "incr rq:a", "incr b", "incr c", "get rq:a", "incr rq:a"}},
+		"a large job": {"", "[1]", []string{"rpush rq:a " + large}},
+		"Celery":      {"", "[1 1]", []string{"zadd unacked_index 1 tag", "lpush celery task"}},
+		"Sidekiq":     {"patient", "[1 1 1]", []string{"eval return(redis.call('incr',KEYS[1])) 1 schedule", "sadd queues default", "lpush queue:default job"}},
+		"BullMQ":      {"", "[1 2]", slices.Repeat([]string{"eval return(redis.call('incr',KEYS[1]..'x')) 2 bull:q:wait bull:q:stalled"}, 2)},
+		"sharded":     {"", "[0 0]", []string{"spublish socket.io#/# a", "spublish socket.io#/#room# b"}},
+		"socket.io":   {"", "[0 0 0]", []string{"publish socket.io#/# a", "publish socket.io-request#/# b", "publish socket.io#/#room# c"}},
 	} {
 		for seed := range uint64(8) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, seed, Options{})
-				s := w.dialAs(c.driver)
+				s := w.dialAs(c.name)
 				s.replies, w.losesSteps = nil, true
 				w.stall(10 * time.Second)
 				s.send(c.pipeline...)
@@ -82,7 +83,7 @@ func TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder(t *testing.T) {
 func TestAWorkersTokenTakesNoWritePastALimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		s := w.dialAs("redis-py")
+		s := w.dialAs("patient")
 		for _, pop := range [][]string{{"lpop rq:a 2"}, {"multi", "lpop rq:a 2", "exec"}, {"multi", "lpop rq:a 2", "incr a", "incr b", "incr c", "exec"}} {
 			for range 2 {
 				s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
@@ -98,7 +99,7 @@ func TestAWorkersTokenTakesNoWritePastALimit(t *testing.T) {
 func TestAWorkerPopsFromAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		s := w.dial()
+		s := w.dialAs("patient")
 		s.ask("lpush queue:default job")
 		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 			if strings.Contains(string(call.Body), "once") {
@@ -117,7 +118,7 @@ func TestAWorkerPopsFromAFullDisk(t *testing.T) {
 func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		s, other := w.dialAs("redis-py"), w.dial()
+		s, other := w.dialAs("patient"), w.dial()
 		s.cutOffAt, w.refusals = w.Mono()+time.Second, 1
 		s.send("incr rq:n")
 		w.run(2 * time.Second)
@@ -139,7 +140,7 @@ func TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway(t *testing.T) {
 		read := i%2 == 1
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 1, Options{})
-			s := w.dialAs("redis-py")
+			s := w.dialAs("patient")
 			s.pauseReader(!read)
 			w.refusals = 1
 			s.send("incr rq:n", "get rq:n", "incr other")
@@ -165,7 +166,7 @@ func TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed(t *testing.T
 		for _, read := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, 1, Options{})
-				s := w.dialAs("redis-py")
+				s := w.dialAs("patient")
 				s.pauseReader(!read)
 				w.refusals, s.replies = 1, nil
 				s.send("incr rq:n", "get rq:n", "incr other")
@@ -191,7 +192,7 @@ func TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed(t *testing.T
 func TestAWorkersWriteThatIsSentAfterAPauseDoesNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		s := w.dialAs("redis-py")
+		s := w.dialAs("patient")
 		s.pauseReader(true)
 		s.send("get rq:n")
 		time.Sleep(10 * time.Second)
@@ -209,7 +210,7 @@ func TestAStoppingGatewayGivesAWorkerItsRepliesAndThenACloseButNoError(t *testin
 		for seed := range uint64(4) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, seed, Options{})
-				s := w.dialAs("redis-py")
+				s := w.dialAs("patient")
 				w.stall(time.Minute)
 				s.replies = nil
 				s.send(append([]string{"ping"}, waiting...)...)
@@ -225,45 +226,10 @@ func TestAStoppingGatewayGivesAWorkerItsRepliesAndThenACloseButNoError(t *testin
 	}
 }
 
-// longDoubt has a worker send a write whose tries end as UNKNOWN, without effect, for longer than a token lives.
-func longDoubt(t *testing.T, write string, check func(*socket)) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1, Options{})
-		w.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
-			if w.Mono() < workerTokenLife+time.Minute {
-				return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
-			}
-			return apply()
-		}
-		s := w.dialAs("redis-py")
-		s.replies = nil
-		s.send(write)
-		w.run(workerTokenLife + 2*time.Minute)
-		check(s)
-		w.finish()
-	})
-}
-
-func TestCelerysWorkerGetsACloseForAWriteThatStaysInDoubt(t *testing.T) {
-	longDoubt(t, "zadd unacked_index 1 tag", func(s *socket) {
-		if len(s.replies) > 0 || !s.done {
-			t.Errorf("it got %s, and was closed: %t", s.replies, s.done)
-		}
-	})
-}
-
-func TestOpenBugAWorkersWriteInDoubtDoesNotOutlastALongStall(t *testing.T) {
-	var got string
-	if longDoubt(t, "incr rq:n", func(s *socket) { got = fmt.Sprint(s.replies) }); strings.Contains(got, "UNKNOWN") {
-		t.Skipf("it got %s", got)
-	}
-	t.Errorf("it got %s: if that is right, make this a plain test", got)
-}
-
 func TestAWorkersTokenFailsNothingWithinAPipeline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		s := w.dialAs("redis-py")
+		s := w.dialAs("patient")
 		for range 2 {
 			s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
 		}
@@ -282,7 +248,7 @@ func TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace(t *testing.T) {
 		for _, rest := range [][]string{nil, {"incr a", "incr b", "incr c", "incr d", "incr e", "incr f"}} {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, 1, Options{})
-				s := w.dialAs("redis-py")
+				s := w.dialAs("patient")
 				for range 2 {
 					s.ask("rpush rq:a " + strings.Repeat("v", 3<<20))
 				}
@@ -296,26 +262,12 @@ func TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace(t *testing.T) {
 	}
 }
 
-func TestOtherClientsWritesKeepTheirHold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1, Options{})
-		for _, c := range [][3]string{{"redis-py", "web", "cart"}, {"go-redis", "worker", "rq:n"}, {"redis-py", "impatient", "rq:n"}, {"node-redis", "web", "cart"}} {
-			s := w.dialAs(c[0])
-			s.ask("publish socket.io#/# event")
-			s.ask("client setname " + c[1])
-			if w.stall(10 * time.Second); s.ask("incr " + c[2])[0] != '-' {
-				t.Errorf("%q has waited", c)
-			}
-		}
-		w.finish()
-	})
-}
-
-// Its first try lands unseen, and all later ones are refused.
+// Its first try lands unseen, and all later ones are refused. Nodes of release 0.9 forget a token when it expires.
 func TestAWorkersWriteThatMayHaveAppliedEndsAsUnknownWhileItsTokenHolds(t *testing.T) {
 	for _, followed := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			w, tries := newWorld(t, 1, Options{}), 0
+			w.setFormat(cluster.Format7)
 			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 				if !call.Write {
 					return apply()
@@ -325,12 +277,12 @@ func TestAWorkersWriteThatMayHaveAppliedEndsAsUnknownWhileItsTokenHolds(t *testi
 				apply()
 				return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
 			}
-			s := w.dialAs("redis-py")
+			s := w.dialAs("patient")
 			if s.replies = nil; followed {
 				w.after(time.Second, func() { s.send("get other") })
 			}
 			s.send("incr rq:n")
-			if w.run(workerTokenLife * 2 / 3); tries < 2 || !strings.HasPrefix(fmt.Sprint(s.replies), `[-"UNKNOWN`) {
+			if w.run(command.HiddenTokenLife * 2 / 3); tries < 2 || !strings.HasPrefix(fmt.Sprint(s.replies), `[-"UNKNOWN`) {
 				t.Errorf("after %d tries it got %s", tries, s.replies)
 			}
 			w.finish()
@@ -356,7 +308,7 @@ func TestABlockedClientThatHasClosedGetsNoError(t *testing.T) {
 func TestAWorkersTokenAbortsNoTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		if got := w.dialAs("redis-py").ask("multi", "incr rq:n", "evalsha "+strings.Repeat("0", 40)+" 1 rq:n", "exec"); !strings.HasPrefix(got, "*[1 -NOSCRIPT") {
+		if got := w.dialAs("patient").ask("multi", "incr rq:n", "evalsha "+strings.Repeat("0", 40)+" 1 rq:n", "exec"); !strings.HasPrefix(got, "*[1 -NOSCRIPT") {
 			t.Errorf("it got %s", got)
 		}
 		w.finish()
@@ -366,18 +318,12 @@ func TestAWorkersTokenAbortsNoTransaction(t *testing.T) {
 // The first try runs both, but its reply is lost. At the second, the DEL has made room.
 func TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, lost := newWorld(t, 1, Options{}), false
-		s := w.dialAs("redis-py")
+		w := newWorld(t, 1, Options{})
+		s := w.dialAs("patient")
 		for range 40 {
 			s.ask("rpush rq:log" + strings.Repeat(" x", command.MaxMembers/40))
 		}
-		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
-			if result := apply(); lost || !call.Write {
-				return result
-			}
-			lost = true
-			return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
-		}
+		w.loseFirstReply()
 		s.ask("rpush rq:log earlier", "del rq:log")
 		if replies, left := fmt.Sprint(s.replies), s.ask("lrange rq:log 0 1"); !strings.Contains(replies, "exceed") || left != "*[]" {
 			t.Errorf("it got %s, and the key holds %s", replies, left)
@@ -390,7 +336,7 @@ func TestABacklogBehindAWorkersWaitingWriteWedgesNothing(t *testing.T) {
 	const events = 8000
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		s := w.dialAs("redis-py")
+		s := w.dialAs("patient")
 		w.refusals, s.replies = 1, nil
 		s.send("incr rq:n")
 		w.runUntil(time.Second, func() bool { return s.conn.pipe.vigil != nil })
@@ -412,10 +358,10 @@ func TestBullMQsWorkerGoesOnAtOnceAfterAPauseOfItsGateway(t *testing.T) {
 	for _, read := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 1, Options{})
-			s := w.dialAs("ioredis")
+			s := w.dial()
 			s.pauseReader(!read)
 			w.refusals, s.replies = 1, nil
-			s.send("eval return(redis.call('incr',KEYS[1])) 2 {q}:n {q}:stalled")
+			s.send("eval return(redis.call('incr',KEYS[1])) 2 bull:{q}:n bull:{q}:stalled")
 			w.run(100 * ms)
 			time.Sleep(11 * time.Second)
 			w.refusals = 0
@@ -447,7 +393,7 @@ func TestAWorkersHeavyTransactionAcrossTagsRunsWhereItsKeysAre(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w, insured := newWorld(t, 1, Options{}), false
-			s := w.dialAs("redis-py")
+			s := w.dialAs("patient")
 			s.ask("exists rq:queue")
 			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 				insured = insured || strings.Contains(string(call.Body), command.HiddenPrefix)
@@ -462,17 +408,84 @@ func TestAWorkersHeavyTransactionAcrossTagsRunsWhereItsKeysAre(t *testing.T) {
 	}
 }
 
-func TestOpenBugAWorkersPipelineTakesARoundForEachWriteBehindARead(t *testing.T) {
+func TestAPipelineThatAlternatesTakesFewCalls(t *testing.T) {
 	const pairs = 100
-	var calls int
+	for _, pair := range [][]string{{"incr rq:n", "get rq:n"}, {"get rq:a", "incr rq:b"}, {"incr rq:n", "get cart"}, {"incr rq:n", "incr cart"}, {"incr cart", "get cart"}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			s := w.dial()
+			s.ask("incr rq:earlier")
+			if s.ask(slices.Repeat(pair, pairs)...); w.submitted > pairs/5 {
+				t.Errorf("%q took %d calls", pair, w.submitted)
+			}
+			w.finish()
+		})
+	}
+}
+
+// The first try runs them all, but its reply is lost.
+func TestARepeatedReadSeesNoWriteBehindIt(t *testing.T) {
+	for _, format := range []cluster.Format{cluster.Format7, cluster.Format8} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.setFormat(format)
+			w.loseFirstReply()
+			s := w.dial()
+			s.ask("incr rq:n", "get rq:n", "incr rq:n", "get rq:n", "incr rq:n")
+			if got := fmt.Sprint(s.replies); got != `[1 $"1" 2 $"2" 3]` {
+				t.Errorf("at format %d it got %s", format, got)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAShutShardServesTheReadsBetweenPatientWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		w.dialAs("redis-py").ask(slices.Repeat([]string{"incr rq:n", "get rq:n"}, pairs)...)
-		calls = w.submitted
+		pact := command.Pact{Job: 1, Runner: 1, Stage: command.Following}
+		w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("rq:n")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
+		s := w.dial()
+		s.ask("incr rq:n", "exists rq:n", "incr rq:n")
+		if got := fmt.Sprintf("%.10s", s.replies); got != `[-"READONLY 0 -"READONLY]` {
+			t.Errorf("got %s", got)
+		}
 		w.finish()
 	})
-	if calls >= pairs {
-		t.Skipf("it took %d calls", calls)
+}
+
+func (w *world) loseFirstReply() {
+	lost := false
+	w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+		if result := apply(); lost || !call.Write {
+			return result
+		}
+		lost = true
+		return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
+// Its transaction can have no token. The first try is refused, and the second applies just as the client ends its input.
+func TestAWriteWhoseSecondTryIsCutGetsThatTrysOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, tries := newWorld(t, 1, Options{}), 0
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if !call.Write {
+				return apply()
+			} else if tries++; tries == 1 {
+				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied}}
+			}
+			apply()
+			time.Sleep(time.Second)
+			return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+		}
+		s := w.dial()
+		s.send("multi", "once mine incr rq:n", "exec")
+		w.run(time.Second / 2)
+		s.turn(s.conn.HangUp)
+		if w.run(3 * time.Second); !strings.HasPrefix(s.replies[2].String(), `-"UNKNOWN`) || w.dial().ask("get rq:n") != "$1" {
+			t.Errorf("after %d tries it got %s", tries, s.replies)
+		}
+		w.finish()
+	})
 }

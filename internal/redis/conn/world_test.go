@@ -69,6 +69,7 @@ func newWorld(t *testing.T, seed uint64, o Options) *world {
 	w := &world{Cluster: commandtest.NewCluster(shards), t: t, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now().Add(-time.Second)}
 	o.Backend, o.Session, o.WriteHold, o.SlowlogOver = w, seed, cmp.Or(o.WriteHold, writeHold), time.Hour
 	o.Memory = cmp.Or(o.Memory, budget.ForGateway(1<<30))
+	o.PatientKeys, o.GuardedKeys = append(o.PatientKeys, JobKeys), []string{"*:stalled"}
 	w.shared = New(w, o)
 	w.Carry = func(e wire.Errand, run func()) { w.leave(fmt.Sprintf("errand %v %v", e.To, e.Step), run) }
 	return w
@@ -235,5 +236,11 @@ func (w *world) finish() {
 	left := []int64{s.open.Load(), s.held.Load(), s.calls.Load(), int64(len(s.fences.byTag)), int64(len(s.room.lines))}
 	if !ended || slices.Max(left) > 0 || slices.Min(left) < 0 || s.reserve.free.Load() < 1 {
 		w.t.Fatalf("something is left after the end: %v connections, bytes, calls, fences and lines, and %d free places", left, s.reserve.free.Load())
+	}
+}
+
+func (w *world) setFormat(format cluster.Format) {
+	for id := range cluster.ShardID(shards) {
+		w.Shard(id).Format = format
 	}
 }

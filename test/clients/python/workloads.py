@@ -14,12 +14,14 @@ from django.conf import settings
 from django.http import HttpResponse
 from django.test import Client
 from django.urls import path
+from redis.backoff import ExponentialWithJitterBackoff
+from redis.retry import Retry
 
 from rounds import expect, rounds
 
 
-def redis_py(url):
-    client = redis.from_url(url)
+def redis_py(url, **settings):
+    client = redis.from_url(url, **settings)
 
     def add_one(pipe):
         total = int(pipe.get("redis-py:watched") or 0)
@@ -44,6 +46,12 @@ def redis_py(url):
             lock.extend(60)
 
     return play
+
+
+def redis_py_8(url):
+    """Neither conda-forge nor Debian has version 8 yet, so this gives version 7 its defaults, in a database of its own."""
+    retry = Retry(ExponentialWithJitterBackoff(base=0.01, cap=1), 10)
+    return redis_py(url + "/8", protocol=3, socket_timeout=5, socket_connect_timeout=5, socket_keepalive=True, retry=retry)
 
 
 def redis_py_cluster(url):
@@ -117,7 +125,8 @@ def django_sessions(url):
 
 
 def main(name, address):
-    workloads = {"redis-py": redis_py, "redis-py in cluster mode": redis_py_cluster, "django": django_sessions, "limits": moving_window}
+    workloads = {"redis-py": redis_py, "redis-py with the defaults of version 8": redis_py_8,
+                 "redis-py in cluster mode": redis_py_cluster, "django": django_sessions, "limits": moving_window}
     rounds(workloads[name](f"redis://{address}"), pause=0.02)
 
 

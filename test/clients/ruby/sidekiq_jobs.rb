@@ -3,8 +3,19 @@ require "sidekiq"
 require "sidekiq/api"
 require_relative "rounds"
 
-Redis.silence_deprecations = true
+Redis.silence_deprecations = true if defined?(Redis)
 Sidekiq.logger.level = Logger::ERROR
+
+# Any error that the server reports ends it, but for the one known gap: from version 7 on, its metrics need BITFIELD.
+Sidekiq.configure_server do |config|
+  config.logger.level = Logger::ERROR
+  config.error_handlers.replace([lambda do |error, _context, _config = nil|
+    next if error.message.match?(/unknown command 'bitfield'/i)
+
+    warn error.full_message
+    exit!(1)
+  end])
+end
 
 class Charge
   include Sidekiq::Job
@@ -39,11 +50,12 @@ end
 
 if $PROGRAM_NAME == __FILE__
   ENV["REDIS_URL"] = "redis://#{ARGV.fetch(0)}"
-  worker = spawn("#{__dir__}/ruby", "-rsidekiq/cli", "-e", "Sidekiq::CLI.instance.tap(&:parse).run", "--", "-r", File.expand_path(__FILE__), "-q", "urgent", "-q", "default", out: :err)
+  worker = spawn("#{__dir__}/#{Sidekiq::VERSION.to_i < 8 ? "ruby" : "current"}", "-rsidekiq/cli", "-e", "Sidekiq::CLI.instance.tap(&:parse).run", "--", "-r", File.expand_path(__FILE__), "-q", "urgent", "-q", "default", out: :err)
   begin
     charge_orders
   ensure
     Process.kill("TERM", worker)
     Process.wait(worker)
   end
+  expect($?.exitstatus, 0)
 end

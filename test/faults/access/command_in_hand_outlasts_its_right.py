@@ -19,7 +19,7 @@ def story():
     need(admin.insist("RPUSH", "{b}queue", "job") == 1, "no job was pushed")
     workers = [Client(admin.port, timeout=30, patient=True) for _ in range(2)]
     for worker in workers:
-        need(worker.pipeline([("AUTH", "jobs", "the-workers-password"), ("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "rq:workers")]) == ["OK", "OK", 0], "no login")
+        need(worker.pipeline([("AUTH", "jobs", "the-workers-password"), ("CLIENT", "SETNAME", "patient"), ("EXISTS", "rq:workers")]) == ["OK", "OK", 0], "no login")
 
     def send(client, *commands):
         threading.Thread(target=client.pipeline, args=(commands,), daemon=True).start()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A shard is away. Two users each have a GET waiting for it, and a SET on a connection that the gateway takes for RQ's.
+"""A shard is away. Two users each have a GET waiting for it, and a SET on a patient connection.
 One user then loses the keys, and the other is removed. 35 s after the gateway has shown that it knows, the shard returns.
 
 Right: new rights bind open connections, so the waiting commands fail. No value is given, and nothing is written.
@@ -20,7 +20,7 @@ def story():
 
     def log_in(name):
         client = Client(port, timeout=90, patient=True)
-        client.pipeline([("AUTH", name, PASSWORD), ("CLIENT", "SETINFO", "LIB-NAME", "redis-py")])
+        client.pipeline([("AUTH", name, PASSWORD), ("CLIENT", "SETNAME", "patient")])
         need(client.insist("EXISTS", "rq:queues") == 0, "a user could not log in")
         return client
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Each client sends SET key old, on a connection of redis-py that has used one of RQ's keys, as any application that enqueues jobs has.
+"""Each client sends SET key old, on a patient connection.
 Their gateway is cut off for 20 s: from the nodes just before that, and from its clients half a second later.
 A client gives up after 3 s, and closes. 10 s into the cut it confirms SET key new through another gateway. Then the cut heals.
 
@@ -34,7 +34,7 @@ def story():
     other, clients = connect("g1"), {f"cart:{i}": connect("g0") for i in range(CLIENTS)}
     for key, client in clients.items():
         save(client, {key: b"first"})
-        client.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "queues" if CONTROL else "rq:queues")])
+        client("CLIENT", "SETNAME", "plain" if CONTROL else "patient")
     began = time.monotonic()
     if not E("AT_ONCE"):
         system("nft", f"add element ip t gone {{ {market.ip['g0']} }}")

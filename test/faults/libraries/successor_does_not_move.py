@@ -1,6 +1,6 @@
 """A gateway with --successor gets SIGTERM, and is not started again. Its successor is up all along.
 
-Right: go-redis at its defaults, which the manual says is moved there, goes on being served. The two gateways have different ports.
+Right: go-redis under the name movable, which the manual says is moved there, goes on being served. The two gateways have different ports.
 BOTH=1 gives the second gateway a --successor too. CONTROL=1 sends no SIGTERM.
 It needs `go` with go-redis v9.24.1.
 """
@@ -12,7 +12,7 @@ GO = """package main
 import ("context"; "fmt"; "io"; "os"; "time"; "github.com/redis/go-redis/v9")
 
 func main() {
-	kv := redis.NewClient(&redis.Options{Addr: "127.0.0.1:" + os.Args[1]})
+	kv := redis.NewClient(&redis.Options{Addr: "127.0.0.1:" + os.Args[1], ClientName: "movable"})
 	for i := range 12 {
 		go func() {
 			for ; ; time.Sleep(20 * time.Millisecond) {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A connection of redis-py uses one of RQ's keys. It then sends pipelines, in which an INCR follows a request that a token would fail. No fault.
+"""A patient connection sends pipelines, in which an INCR follows a request that a token would fail. No fault.
 
 Right: they are answered as on any other connection, and as when they are sent alone.
 Control: the connection uses no key of RQ's."""
@@ -9,7 +9,7 @@ from lib import *
 def story():
     _, client = small_cluster(16)
     worker = Client(client.port, patient=True)
-    worker.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "queues" if CONTROL else "rq:queues")])
+    worker("CLIENT", "SETNAME", "plain" if CONTROL else "patient")
 
     def answered(*commands):
         reply = worker.pipeline([("INCR", "{log}begun"), *commands, ("INCR", "{log}ended")])[-2]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A connection of redis-py uses one of RQ's keys. It then sends small commands that are within every limit, on keys that hold some megabytes.
+"""A patient connection sends small commands that are within every limit, on keys that hold some megabytes.
 
 Right: they are answered as on any other connection. The token that the gateway adds by itself brings no limit of its own.
 Control: the connection uses no key of RQ's."""
@@ -9,7 +9,7 @@ from lib import *
 def story():
     _, client = small_cluster(16)
     worker = Client(client.port, patient=True)
-    worker.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "queues" if CONTROL else "rq:queues")])
+    worker("CLIENT", "SETNAME", "plain" if CONTROL else "patient")
 
     def pages():
         keys = [f"page:{i}" for i in range(140)]

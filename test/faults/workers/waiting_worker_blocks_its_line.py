@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two clients of one gateway wait for a list. The first is a connection of RQ's, in BLMOVE to a list of another shard. The second is in BLPOP for 25 s.
+"""Two clients of one gateway wait for a list. The first is a patient connection, in BLMOVE to a list of another shard. The second is in BLPOP for 25 s.
 That other shard loses its majority, while the list's own serves. Three jobs are pushed.
 
 Right: the second client gets one within seconds.
@@ -15,7 +15,7 @@ def story():
     choices = ((key, three) for key in (f"working{i}" for i in range(40)) for three in itertools.combinations(fleet.voters(key), 3) if len(own & set(three)) < 2)
     need(choice := next(choices, None), "all shards have nearly the same voters")
     pool, worker = ThreadPoolExecutor(2), Client(client.port, timeout=60, patient=True)
-    worker.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "queues" if CONTROL else "rq:queues")])
+    worker("CLIENT", "SETNAME", "plain" if CONTROL else "patient")
     pool.submit(worker, "BLMOVE", "jobs", choice[0], "LEFT", "RIGHT", 0)
     time.sleep(0.5)
     second = pool.submit(Client(client.port, timeout=60), "BLPOP", "jobs", 25)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A backlog of jobs fills the machines. A connection of redis-py that has used one of RQ's keys then pops a job, deletes, or overwrites.
+"""A backlog of jobs fills the machines. A patient connection then pops a job, deletes, or overwrites.
 
 Such a connection's writes get a hidden token, whose record is new data.
 Right: each is answered as on any other connection, since a full fleet still deletes.
@@ -24,7 +24,7 @@ def story():
     def case(*words):
         fill()
         worker = Client(client.port, timeout=8, patient=True)
-        worker.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", "queues" if CONTROL else "rq:queues")])
+        worker("CLIENT", "SETNAME", "plain" if CONTROL else "patient")
         reply = worker(*words)
         expect(not isinstance(reply, Err), f"no answer in 8 s ({reply}), while another connection gets {isinstance(reply, Err) and client(*words)!r:.20}")
         return "answered"

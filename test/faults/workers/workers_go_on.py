@@ -1,8 +1,8 @@
-"""Workers of Celery, RQ, BullMQ and Sidekiq, at their defaults, work through a backlog. The cluster stalls for 10 s.
+"""Workers of Celery, RQ and BullMQ at their defaults, and of Sidekiq with its connections named patient, work through a backlog. The cluster stalls for 10 s.
 Once they are idle, their gateway is stopped for good, and another takes its address. Then more jobs come.
 
 Right: every worker runs the later jobs, and none of the backlog is lost. BullMQ may keep one as active, until its check for stalled jobs.
-Sidekiq may lose one for each thread, since it gives a pop up after 7 s, as it does on Valkey.
+Sidekiq may lose one for each thread, since it gives a pop up after 5 s (version 6 after 7 s), as it does on Valkey. RUBY=ruby takes version 6.
 FAULT=parked parks every shard in place of the stall. CONTROL=1 pauses and restarts a Valkey.
 It needs what test/clients/run installs, which also runs it."""
 import json
@@ -24,6 +24,7 @@ else new Worker("orders", async (job) => {
 }, { connection }).on("active", () => require("fs").appendFileSync("BullMQ", ""));
 """
 SIDEKIQ = """require "sidekiq"
+Sidekiq.configure_server { |config| config.redis = { id: "patient" } }
 class Cook
   include Sidekiq::Worker
   def perform(n)
@@ -51,7 +52,7 @@ app.task(name="cook")(cook)
 def story(fault=os.environ.get("FAULT")):
     import lib, redis, rq, signal, subprocess, sys
     here = os.path.dirname(os.path.abspath(__file__))
-    ruby = [f"{here}/../../clients/ruby/ruby", "-r", f"{lib._root}/cook.rb"]
+    ruby = [f"{here}/../../clients/ruby/{os.environ.get('RUBY', 'current')}", "-r", f"{lib._root}/cook.rb"]
     lib._environment["GOMAXPROCS"] = "2"
     os.chdir(lib._root)
     with open("cook.rb", "w") as source:
@@ -76,7 +77,7 @@ def story(fault=os.environ.get("FAULT")):
         fleet, client = lib.small_cluster(16, nodes=5)
         server = fleet.processes["gateway"]
     os.environ["REDIS_URL"] = url = f"redis://127.0.0.1:{client.port}/0"
-    os.environ.update(PYTHONPATH=os.pathsep.join([here, os.path.dirname(here)]), NODE_PATH=f"{here}/../../clients/node/node_modules")
+    os.environ.update(PYTHONPATH=os.pathsep.join([here, os.environ["PYTHONPATH"]]), NODE_PATH=f"{here}/../../clients/node/node_modules")
 
     def enqueue(numbers):
         with Celery(broker=url) as sender, redis.from_url(url) as kv:
@@ -86,11 +87,12 @@ def story(fault=os.environ.get("FAULT")):
         lib.system(*ruby, "-e", f"{list(numbers)}.each {{ |n| Cook.perform_async(n) }}")
     enqueue(BACKLOG)
     workers = {"Celery": start("Celery", sys.executable, "-m", "celery", "-A", "workers_go_on", "worker", "--concurrency=1"),
-               "RQ": start("RQ", sys.executable, "-c", "import workers_go_on, rq.cli; rq.cli.main()", "worker", "--verbose", "--url", url),
+               "RQ": start("RQ", sys.executable, "-c", "import workers_go_on, rq.cli; rq.cli.main()", "worker", "--verbose", "--url", url + "?socket_timeout=5&protocol=3"),  # as in redis-py 8
                "BullMQ": start("BullMQ", "node", "-e", BULLMQ),
                "Sidekiq": start("Sidekiq", ruby[0], "-rsidekiq/cli", "-e", "Sidekiq::CLI.instance.tap(&:parse).run", "--", *ruby[1:])}
     workers["Celery"].ends_by = signal.SIGTERM  # or its child would stay
-    lib.need(lib.within(60, lambda: all(map(os.path.exists, workers))), "the workers do not run")
+    running = lib.within(60, lambda: all(map(os.path.exists, workers)))
+    lib.need(running, f"these workers do not run: { {name: open(name + '.log').read()[-600:] for name in workers if not os.path.exists(name)} }")
     open("go", "w").close()
     time.sleep(0.3)
 

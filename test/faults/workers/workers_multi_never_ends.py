@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A redis-py connection that has once named a key of RQ's sends a MULTI with one HSET for each of many hashes, as pipeline() does. There is no fault.
+"""A patient connection sends a MULTI with one HSET for each of many hashes, as pipeline() does. There is no fault.
 
 Right: it is answered, as it is within a second on any other connection, and meanwhile nobody else's write to one of the hashes takes a second.
 The control names another key. CARTS sets the number of hashes."""
@@ -21,7 +21,7 @@ def story():
 
     def send(name, value):
         own = Client(client.port, timeout=PATIENCE, patient=True)
-        own.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", name)])
+        own.pipeline([("CLIENT", "SETNAME", "patient" if name.startswith("rq:") else "plain"), ("EXISTS", name)])
         with Load(client.port, [("HSET", "cart:5", "other", 1)]) as other:
             began, used = time.monotonic(), processor_seconds(fleet)
             reply = own.pipeline([("MULTI",), *[("HSET", f"cart:{i}", "f1", value) for i in range(CARTS)], ("EXEC",)])[-1]

@@ -1,4 +1,4 @@
-"""Shards are parked. Connections of redis-py that have touched an RQ key each send a long pipeline, time out, and close.
+"""Shards are parked. Connections each send a long pipeline on RQ's keys, time out, and close.
 Other clients read those keys through the same gateway. Then machines come, and they read and write them again.
 
 Right: the reads are served while parked, and everything afterwards. Wrong: they get no answer.

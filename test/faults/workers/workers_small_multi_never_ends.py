@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A redis-py connection that has once named a key of RQ's sends a MULTI of under 4,096 words, as pipeline() does. Its writes go through whole collections:
+"""A patient connection sends a MULTI of under 4,096 words, as pipeline() does. Its writes go through whole collections:
 it copies each of 600 hashes, or of 1,000 sets, within its tag. There is no fault.
 
 Right: it is answered, as it is within a second or two on any other connection. The control names another key."""
@@ -23,7 +23,7 @@ def play(count, fill, command):
             for at in range(0, count, 10):
                 need(within(20, lambda: set(client.pipeline([("EVAL", fill, 1, k) for k in keys[at:at + 10]])) == {None}), "the keys could not be filled")
             own = Client(client.port, timeout=PATIENCE, patient=True)
-            own.pipeline([("CLIENT", "SETINFO", "LIB-NAME", "redis-py"), ("EXISTS", name)])
+            own.pipeline([("CLIENT", "SETNAME", "patient" if name.startswith("rq:") else "plain"), ("EXISTS", name)])
             with Load(client.port, [("EXPIRE", keys[5], 9999)]) as other:
                 began, used = time.monotonic(), processor_seconds()
                 reply = own.pipeline([("MULTI",), *map(command, keys), ("EXEC",)])[-1]

@@ -1,0 +1,125 @@
+package conn
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// sweep makes a pass over every shard.
+func (w *world) sweep() {
+	synctest.Wait()
+	for id := range cluster.ShardID(shards) {
+		w.Shard(id).Sweep(w.Now().Wall, nil, 1<<20)
+	}
+}
+
+func (w *world) sweepFor(d time.Duration) {
+	for range d / (5 * time.Second) {
+		w.sweep()
+		w.run(5 * time.Second)
+	}
+}
+
+// doubts are writes that add one to rq:n, each with the reply to its first run.
+var doubts = map[string]string{
+	"incr rq:n": "1",
+	"multi;incr rq:n;incr a;incr b;incr c;exec":            "*[1 1 1 1]",
+	"watch rq:n;multi;incr rq:n;incr a;incr b;incr c;exec": "*[1 1 1 1]",
+	"eval return(redis.call('incr',KEYS[1])) 4 rq:n a b c": "1",
+}
+
+// inDoubt sends a write whose gateway hears nothing from the moment at which it applies, or at which it would have.
+// The gateway is back in touch when away returns. It returns the write's reply, and then what rq:n holds.
+func inDoubt(t *testing.T, write string, applies bool, away func(*world)) (reply, count string) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		s.ask("set rq:n 0", "incr {rq:n}older", "incr rq:other")
+		w.sweepFor(3 * time.Minute)
+		commands := strings.Split(write, ";")
+		s.ask(append([]string{"ping"}, commands[:len(commands)-1]...)...)
+		var cut, healed atomic.Bool
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			switch {
+			case healed.Load():
+				return apply()
+			case call.Write && applies && strings.Contains(string(call.Body), command.HiddenPrefix) && !cut.Load():
+				apply()
+			case !call.Write && !cut.Load(), call.Write && applies && !cut.Load():
+				return apply()
+			}
+			time.Sleep(100 * ms) // for the steps that were sent together
+			cut.Store(true)
+			return router.Result{Err: &router.Error{Outcome: router.ErrUnknown, Reason: "away"}}
+		}
+		s.replies = nil
+		s.send(commands[len(commands)-1])
+		w.run(3 * time.Second)
+		away(w)
+		healed.Store(true)
+		if !w.runUntil(time.Minute, func() bool { return len(s.replies) > 0 }) {
+			t.Fatalf("%s was not answered", write)
+		}
+		reply, count = strings.ReplaceAll(s.replies[0].String(), `"`, ""), w.dial().ask("get rq:n")
+		w.finish()
+	})
+	return reply, count
+}
+
+func TestAWriteInDoubtOutlastsALongStall(t *testing.T) {
+	for write, want := range doubts {
+		for _, applies := range []bool{false, true} {
+			reply, count := inDoubt(t, write, applies, func(w *world) {
+				w.run(20 * time.Minute)
+				w.sweepFor(30 * time.Second) // the shards serve before the gateway knows
+			})
+			if reply != want || count != "$1" {
+				t.Errorf("%s got %s, and the count is %s. Its first try applied: %t", write, reply, count, applies)
+			}
+		}
+	}
+}
+
+// The shards go on meanwhile. For a gateway that is suspended, no time passes.
+func TestAWriteWhoseTokenWasSweptIsNotRepeated(t *testing.T) {
+	for write := range doubts {
+		for name, away := range map[string]func(*world){
+			"cut off": func(w *world) { w.sweepFor(10 * time.Minute) },
+			"suspended": func(w *world) {
+				for range 10 {
+					w.sweep()
+					for id := range cluster.ShardID(shards) {
+						w.Shard(id).Skew += time.Minute
+					}
+				}
+			},
+		} {
+			if reply, count := inDoubt(t, write, true, away); !strings.HasPrefix(reply, "-UNKNOWN") || count != "$1" {
+				t.Errorf("%s of a gateway that was %s got %s, and the count is %s", write, name, reply, count)
+			}
+		}
+	}
+}
+
+func TestHiddenTokensAreSwept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		for range 50 {
+			s.ask("incr rq:n")
+		}
+		shard := w.Shard(w.Map().ShardOf(cluster.Hash([]byte("rq:n"))))
+		before := shard.Bytes
+		if w.sweepFor(5 * time.Minute); shard.Bytes > before/20 {
+			t.Errorf("%d of %d bytes are left", shard.Bytes, before)
+		}
+		w.finish()
+	})
+}

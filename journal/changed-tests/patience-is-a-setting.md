@@ -1,0 +1,17 @@
+# Tests that posed as a library now use a setting
+
+[No library's name changes behaviour](../patience-is-a-setting.md) any more. No limit, timing or workload was changed, except as below.
+
+| Test | Change |
+|---|---|
+| Those that sent `CLIENT SETINFO LIB-NAME redis-py` and a key of RQ's, in `conn`, `gateway` and `test/faults` | They send `CLIENT SETNAME patient`, or use patient keys |
+| `workers_go_on.py`, `sidekiq_drops_scheduled_jobs.py` | Sidekiq gets its one setting. The first runs Sidekiq 8, and RQ with the timeout of redis-py 8 |
+| The tests of `--successor` | The client that is to move is named `movable`. A safe library's name alone must not move it |
+| `TestOtherClientsWritesKeepTheirHold` | `TestOnlyASettingMakesAWriteWait` has its cases, but that go-redis now waits on a key of RQ's |
+| `TestAWorkersWriteThatMayHaveAppliedEndsAsUnknownWhileItsTokenHolds` | Runs at format 7, where that is still so. At 8 the write waits on |
+| `TestCelerysWorkerGetsACloseForAWriteThatStaysInDoubt` | Deleted. The write now gets its reply (`TestAWriteInDoubtOutlastsALongStall`) |
+| `TestTermAPipelineOnASlowConnectionOutlastsItsClient` | Its story is fixed, so the term is shown with bulk commands |
+| `TestSlowScriptsAreServedToADriverThatTimesEachReply` | **Weaker:** only a patient client is served so |
+| `TestAFailedWatchOfRedisPyDoomsNoLaterCaller` | **Deleted.** redis-py now meets the open bug, as the others do |
+| The plant "a write that is repeated without its token" | A short lifetime no longer ends a hidden token, so the plant has the shard pass over its record |
+| The simulation of `conn` | A fifth crowd, and resends. Only a resent write may get `UNKNOWN`. In the mixed crowd, a pipeline's patient write may fail behind an ordinary one |
