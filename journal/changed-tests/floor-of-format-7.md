@@ -10,3 +10,6 @@ and of the gateway's two-phase commit with its three plants. Also 18 fault check
 | `TestAFoundingEndsOnceTheCellsKnowEachOthersMachines` | Its fake rows have stamps, but for the unwritten one | It marked that one by its format, which is no longer looked at |
 | The plant "a full disk drops the upper half" | It skips the wait for room | The function that it edited is gone |
 | `transfers_in_trouble.py`, mode `upgrade` | It waits for format 8 | It waited until `ONCE` worked, which it now does from the start |
+
+**Second reading** of the fault checks, by a model that had not changed them. Only the release that they begin on and the format that they await differ. Waiting for format 8 is stricter than waiting for `ONCE`.
+`transfers_in_trouble` with `MODE=upgrade`, `plain_history` with `UPGRADE=1` and `images_from_before_an_upgrade_win` each held once.

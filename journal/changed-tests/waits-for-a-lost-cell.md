@@ -17,3 +17,7 @@ A review found that this excused more than that bug. A cell that had once been e
 - Before the recovery, any other shard without a leader fails the seed, unless it is past the promise.
 
 So it is wider in one respect, as the guarantees are: half of a cell is enough. Of 1,051 seeds that add a cell, none failed and one was excused.
+
+**Second reading,** by a model that had not written this. Both of the review's complaints are met: the excuse is bound to a time and to a shard's own voters, and no other shard is rebuilt unseen.
+The wider part excuses seeds that would have failed before, those in which half of a cell was lost and not all of it. That is the documented wait, so it is sound for as long as voters hear other cells. It must go with that wait.
+A wiped disk counts as a power loss too, but its machine is then no surviving voter, so that excuses nothing.
