@@ -22,7 +22,7 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 	old := f.foundTooOld()
 
 	t.Log("beside nodes of 0.8")
-	out, err := f.command(t.Context(), newer, "recover").CombinedOutput()
+	out, err := f.command(t.Context(), newer, "recover", "--all-silent").CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "recover with the release that the nodes run") {
 		t.Errorf("recover ended with %v:\n%s", err, out)
 	}
