@@ -170,7 +170,7 @@ func TestRealLossIsNoticed(t *testing.T) {
 		c.do("crash", nodes...)
 		for _, id := range nodes {
 			if data := c.machine(id).Data; rollBack {
-				replaceDir(t, data, images+"/"+id)
+				revertDir(t, data, images+"/"+id)
 			} else {
 				copyDir(data, images+"/"+id)
 			}

@@ -89,11 +89,24 @@ func TestPausesAndCuts(t *testing.T) {
 }
 
 // copyDir copies what it can, since a running node's files come and go.
-func copyDir(from, to string) { _, _ = run("cp", "-a", from, to) }
+// It also keeps the manifest's file alive, for revertDir.
+func copyDir(from, to string) {
+	_, _ = run("cp", "-a", from, to)
+	_, _ = run("ln", filepath.Join(from, "replicas/MANIFEST"), filepath.Join(to, "pinned"))
+}
 
+// replaceDir puts a copy in a directory's place, which its node can tell.
 func replaceDir(t *testing.T, dir, image string) {
 	must(t, os.RemoveAll(dir))
 	must(t, os.Rename(image, dir))
+}
+
+// revertDir puts an image back as a volume that is reverted in place would, so that its node cannot tell.
+func revertDir(t *testing.T, dir, image string) {
+	const script = `set -e; cd "$2"; cat replicas/MANIFEST >pinned; mv pinned replicas/MANIFEST
+		find "$1/replicas" -mindepth 1 -delete; mv replicas/* "$1/replicas"; rm -r "$2"`
+	_, err := run("sh", "-c", script, "sh", dir, image)
+	must(t, err)
 }
 
 // flipBits flips a few bits in each file, ahead of its trailing zeros.
@@ -161,7 +174,9 @@ func TestSafeReturn(t *testing.T) {
 		case "empty":
 			must(t, os.RemoveAll(victim.Data))
 			must(t, os.Mkdir(victim.Data, 0o700))
-		case "old", "copied running":
+		case "old":
+			revertDir(t, victim.Data, image)
+		case "copied running":
 			replaceDir(t, victim.Data, image)
 		case "flipped":
 			must(t, flipBits(victim.Data))

@@ -75,7 +75,7 @@ func (c *spread) losePowerAmidMoves(old int) (amidMoves bool) {
 	c.beginDrain(drained, held)
 	c.do("power-off", nodes...)
 	for id, image := range images {
-		replaceDir(c.t, c.machine(id).Data, image)
+		revertDir(c.t, c.machine(id).Data, image)
 	}
 	c.do("restart", nodes...)
 	c.heal()

@@ -151,7 +151,7 @@ func TestSharedKeysOldDisks(t *testing.T) {
 		mend := c.island(stranded...)
 		time.Sleep(2 * time.Second)
 		c.do(stop, victim)
-		replaceDir(t, c.machine(victim).Data, image)
+		revertDir(t, c.machine(victim).Data, image)
 		mendAgain := c.regroup(victim, stranded)
 		c.do("restart", victim)
 		time.Sleep(4 * time.Second)

@@ -148,7 +148,7 @@ func TestSilentVoterReturnsAsStandby(t *testing.T) {
 			image := c.image(leader)
 			time.Sleep(2 * time.Second)
 			c.do("power-off", leader)
-			replaceDir(t, c.machine(leader).Data, image)
+			revertDir(t, c.machine(leader).Data, image)
 		} else {
 			c.do(fault[0], leader)
 		}
@@ -179,7 +179,7 @@ func TestStandbyIsUnfit(t *testing.T) {
 			image := c.image(id)
 			time.Sleep(2 * time.Second)
 			c.do("power-off", id)
-			replaceDir(t, c.machine(id).Data, image)
+			revertDir(t, c.machine(id).Data, image)
 			return func() { c.do("restart", id) }
 		},
 	} {

@@ -257,11 +257,12 @@ def disk(c):
     c.kill(*names)
     for name in names:
         if kind == "image":
-            c.images[name] = shutil.copytree(c.path(name), c.path(name + ".image"))
+            c.images[name] = take_image(c.path(name), c.path(name + ".image"))
         else:
-            shutil.rmtree(c.path(name))
             if kind == "old disk":
-                os.rename(c.images.pop(name), c.path(name))
+                revert(c.path(name), c.images.pop(name))
+            else:
+                shutil.rmtree(c.path(name))
             if dice.random() < 0.5:
                 c.unmark(name)
         c.restart(name)

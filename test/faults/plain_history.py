@@ -22,14 +22,14 @@ def fault(m, kind, name):
     if kind in ("kill", "old", "empty"):
         if kind == "old":
             m.freeze(name)
-            shutil.copytree(m.path(name), m.path("earlier"))
+            take_image(m.path(name), m.path("earlier"))
             m.wake(name)
             time.sleep(3)
         m.kill(name)
-        if kind != "kill":
+        if kind == "empty":
             shutil.rmtree(m.path(name))
         if kind == "old":
-            os.rename(m.path("earlier"), m.path(name))
+            revert(m.path(name), m.path("earlier"))
         time.sleep(dice.choice([0, 2]))
         m.restart(name)
     elif kind in ("pause", "starve"):

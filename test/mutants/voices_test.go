@@ -32,7 +32,7 @@ var voiceMutants = []struct {
 		{"core/node/witness.go", "claim.Batch <= max(last.Batch, t.Floor)", "claim.Batch < max(last.Batch, t.Floor)"},
 	}},
 	{"never resuming", "third_of_three_restarts", "a restart on an intact disk left a needed voter in doubt", []edit{
-		{"core/replica/resume.go", "if !slices.Contains(last.Lineages, lineage) {", "if true || !slices.Contains(last.Lineages, lineage) {"},
+		{"core/replica/resume.go", "!slices.Contains(last.Lineages, lineage) ||", "true ||"},
 	}},
 	{"parking with no tie-breaker", "parking_on_a_dying_machine", "a shard parked on a dead machine", []edit{
 		{"core/membership/next.go", "i == tieBreaker && staying == 2", "i == tieBreaker && false"},

@@ -8,7 +8,7 @@ func (m *Machine) Conditions(silent bool) (words []string) {
 	}{
 		{!silent && !m.Gone && !m.Fenced, "up"}, {silent, "silent"}, {m.Gone, "gone"}, {m.Fenced, "fenced"},
 		{m.Doomed(), "doomed"}, {m.AtRisk, "at risk"}, {m.Draining, "draining"}, {m.Full, "full"}, {m.Ailing, "ailing"},
-		{m.Slow && !m.LongSlow, "slow"}, {m.LongSlow, "long slow"},
+		{m.Slow && !m.LongSlow, "slow"}, {m.LongSlow, "long slow"}, {m.Copy(), "copy"},
 	} {
 		if flag.set {
 			words = append(words, flag.word)

@@ -59,6 +59,7 @@ type laterFields struct {
 	Restarted   bool   `cbor:"restarted,omitempty"`
 	Signalled   bool   `cbor:"signalled,omitempty"`
 	Stopping    bool   `cbor:"stopping,omitempty"`
+	Copy        bool   `cbor:"copy,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -107,6 +108,12 @@ func (m *Machine) Stopping() bool { return m.AtRisk && m.later().Stopping }
 
 // SetStopping is for the machine's owner.
 func (m *Machine) SetStopping(told bool) { m.editLater(func(l *laterFields) { l.Stopping = told }) }
+
+// Copy reports whether the machine runs on a copy of a disk, and some shard has yet to admit that copy.
+func (m *Machine) Copy() bool { return m.later().Copy }
+
+// SetCopy is for the machine's owner.
+func (m *Machine) SetCopy(is bool) { m.editLater(func(l *laterFields) { l.Copy = is }) }
 
 // OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

@@ -120,6 +120,8 @@ type ReplicaFacts struct {
 	Doubtful bool
 	// OldDisk means that it is doubtful, and has the standing cluster.OldDisk.
 	OldDisk bool
+	// Copy means that it is doubtful, and has the standing cluster.Copied.
+	Copy bool `cbor:",omitempty"`
 	// Damaged means that it is known to have lost part of its log.
 	Damaged bool
 	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.

@@ -135,6 +135,11 @@ func (a amazon) hint(ctx context.Context) (string, error) {
 	return "rebalance " + recommendation, scheduledErr
 }
 
+func (a amazon) Instance(ctx context.Context) (string, error) {
+	id, _, err := a.get(ctx, "instance-id")
+	return strings.TrimSpace(id), err
+}
+
 func (a amazon) Describe(ctx context.Context) (Place, error) {
 	kind, _, err := a.get(ctx, "instance-type")
 	if err != nil {

@@ -89,6 +89,10 @@ func (a *azure) Poll(ctx context.Context, last Word) (Word, error) {
 // azureCores finds the core count in a size such as Standard_D8s_v5.
 var azureCores = regexp.MustCompile(`^([^0-9]*)[0-9-]+`)
 
+func (a *azure) Instance(ctx context.Context) (string, error) {
+	return a.optional(ctx, "/metadata/instance/compute/vmId?api-version=2021-02-01&format=text")
+}
+
 func (a *azure) Describe(ctx context.Context) (Place, error) {
 	c, err := a.compute(ctx)
 	return Place{c.VMSize, azureCores.ReplaceAllString(c.VMSize, "$1"), strings.TrimSuffix(c.Location+"-"+c.Zone, "-")}, err

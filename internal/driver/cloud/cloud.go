@@ -69,6 +69,8 @@ type Provider interface {
 	// Poll returns the latest word. What it fails to learn stays as in last, so
 	// that an outage withdraws nothing. It limits its own time.
 	Poll(ctx context.Context, last Word) (Word, error)
+	// Instance returns the cloud's id of this machine, or "" if the service has none. It limits its own time.
+	Instance(ctx context.Context) (string, error)
 	Describer
 }
 

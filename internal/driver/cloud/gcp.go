@@ -49,6 +49,17 @@ func (s service) get(ctx context.Context, path string) (string, error) {
 	return strings.TrimSpace(string(b)), err
 }
 
+// optional returns "" for an item that the service lacks. It limits its own time.
+func (s service) optional(ctx context.Context, path string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	item, err := s.get(ctx, path)
+	if errors.Is(err, errNoItem) {
+		return "", nil
+	}
+	return item, err
+}
+
 type google struct {
 	service
 	notice time.Duration
@@ -90,6 +101,10 @@ func (g google) pollMaintenance(ctx context.Context, last Word) (Word, error) {
 		return Word{Hint: last.Hint}, fmt.Errorf("maintenance-event is %.40q", event)
 	}
 	return Word{Hint: maintenanceHint(event, time.Now())}, nil
+}
+
+func (g google) Instance(ctx context.Context) (string, error) {
+	return g.optional(ctx, "/computeMetadata/v1/instance/id")
 }
 
 func (g google) Describe(ctx context.Context) (Place, error) {

@@ -204,6 +204,10 @@ func (s *Store) openCatalog() error {
 	if err := s.deleteStrays(files); err != nil {
 		return fmt.Errorf("delete unfinished tables: %w", err)
 	}
+	if s.seal, err = s.settleSeal(&c.manifest); err != nil {
+		return err
+	}
+	c.manifest.sealed = true
 	return c.manifest.rewrite(c.whole())
 }
 

@@ -33,6 +33,11 @@ type manifest struct {
 
 	salt, seq   uint64
 	first, size int
+	// stamp is the birthStamp that the file was written with, in its batches' field for a spare segment.
+	// It is zero in the manifest of a new directory, and in those of earlier releases.
+	stamp segmentID
+	// sealed means that SEAL is up to date, so that a rewrite may be stamped.
+	sealed bool
 }
 
 // edit is a change as it is stored. Fields may be added under new numbers.
@@ -150,7 +155,7 @@ func (m *manifest) read() (*edit, error) {
 	if len(bodies) == 0 || highest > uint64(len(bodies))+1 {
 		return nil, fmt.Errorf("%w: batch %d of %s fails its checksum", disk.ErrDamaged, len(bodies)+1, m.path)
 	}
-	m.salt, m.seq = first.salt, uint64(len(bodies))
+	m.salt, m.seq, m.stamp = first.salt, uint64(len(bodies)), first.spare
 	whole := &edit{Shards: map[cluster.ShardID]*shardEdit{}}
 	for _, body := range bodies {
 		var e edit
@@ -172,7 +177,7 @@ func (m *manifest) append(e *edit) error {
 	body := codec.Marshal(e)
 	m.seq++
 	batch := make([]byte, batchHeaderBytes, batchHeaderBytes+len(body))
-	batchHeader{salt: m.salt, seq: m.seq, size: uint32(len(body)), check: crc32.Checksum(body, castagnoli)}.put(batch)
+	batchHeader{salt: m.salt, seq: m.seq, spare: m.stamp, size: uint32(len(body)), check: crc32.Checksum(body, castagnoli)}.put(batch)
 	m.size += cap(batch)
 	if _, err := m.file.Write(append(batch, body...)); err != nil {
 		return err
@@ -192,6 +197,9 @@ func (m *manifest) rewrite(whole *edit) (err error) {
 		return err
 	}
 	m.salt, m.seq, m.size = m.position()-1, 0, 0
+	if m.sealed {
+		m.stamp = birthStamp(m.path + draftSuffix)
+	}
 	if err := m.append(whole); err != nil {
 		return err
 	}

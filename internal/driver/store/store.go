@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
@@ -34,7 +35,9 @@ type Options struct {
 	Pace func(ctx context.Context, bytes int, urgency float64)
 	// PaceScrub does the same for the scrub, which keeps below scrubRate in any case.
 	PaceScrub func(ctx context.Context, bytes int)
-	Log       *slog.Logger
+	// Place returns the facts of the volume and the machine, given those of the last start. It may be nil.
+	Place func(last Place) Place
+	Log   *slog.Logger
 
 	// These are for tests.
 	segmentBytes   int
@@ -55,6 +58,7 @@ type Store struct {
 	// post is Options.Post, once there is a node's thread.
 	post func(func())
 
+	seal    cluster.Seal
 	log     *logWriter
 	catalog catalog
 	view    view
@@ -178,6 +182,7 @@ func (s *Store) open() (contents disk.Contents, err error) {
 		return contents, fmt.Errorf("migrate the data: %w", err)
 	}
 	contents = s.catalog.contents()
+	contents.Seal = s.seal
 	mark := s.catalog.mark
 	fresh := mark == logMark{}
 	if fresh {

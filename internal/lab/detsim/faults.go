@@ -18,7 +18,7 @@ func allFaults() []fault {
 	return []fault{
 		(*world).restart, (*world).blackout, (*world).restartPlanner, (*world).restartOnDemand, (*world).restartGateway,
 		(*world).swapAddresses,
-		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).damageLog, (*world).damageStore, (*world).spoilBlocks, (*world).ailDisk,
+		(*world).loseSilently, (*world).emptyDisk, (*world).oldDisk, (*world).copyDisk, (*world).damageLog, (*world).damageStore, (*world).spoilBlocks, (*world).ailDisk,
 		(*world).isolate, (*world).partition, (*world).cutLink, (*world).badWeather,
 		(*world).slowDown, (*world).pause, (*world).pauseGateway, (*world).jumpClock, (*world).hastenClocks, (*world).leapCounter, (*world).stopTimeDaemons,
 		(*world).notice, (*world).wave, (*world).warn, (*world).drain,

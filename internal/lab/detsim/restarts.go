@@ -78,7 +78,10 @@ func (w *world) addTwin(m *machine, disk *image) *machine {
 	facts.Name = fmt.Sprint("m", len(w.machines))
 	facts.Addr = facts.Name + ":7000"
 	w.note(twinStarted, "%s of %s", facts.Name, m.name)
-	m.twin = &machine{host: w.newHost(facts.Name), facts: facts, image: disk.clone(), twin: m}
+	m.twin = &machine{host: w.newHost(facts.Name), facts: facts, image: w.copyOf(disk), twin: m}
+	if w.nemesis.unsealedTwins {
+		m.twin.image.Seal = disk.Seal
+	}
 	w.machines = append(w.machines, m.twin)
 	w.nemesis.everRolledBack = append(w.nemesis.everRolledBack, m, m.twin)
 	w.boot(m.twin)
@@ -93,5 +96,7 @@ func (w *world) startTwin(m *machine) {
 	if w.chance(0.5) {
 		w.pause(m)
 	}
+	w.nemesis.unsealedTwins = w.chance(0.25)
+	defer func() { w.nemesis.unsealedTwins = false }()
 	w.addTwin(m, pick(w, m.image, pick(w, append(m.backups, m.image)...))).hijacks = w.chance(0.5)
 }

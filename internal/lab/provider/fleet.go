@@ -27,6 +27,8 @@ type fleet struct {
 	say func(format string, args ...any)
 
 	founded, shaping, stopping atomic.Bool
+	// resumed means that the cluster was found in its directory.
+	resumed bool
 
 	mu       sync.Mutex // taken after a machine's, never before
 	record   record

@@ -67,6 +67,9 @@ func (m *machine) command() *exec.Cmd {
 	}
 	cmd := exec.Command(program, append([]string{"node"}, args...)...)
 	cmd.Env = append(cleanEnviron(), fmt.Sprint("GOMAXPROCS=", cmp.Or(f.opts.CPUs, defaultCPUs)))
+	if f.resumed { // its folder may be a copy, which is a cluster of its own
+		cmd.Env = append(cmd.Env, "SPOTKV_TRUST_COPY=true")
+	}
 	if f.opts.Boxes.Several() {
 		// The overlay pays for each packet, and carries the largest. A release without this setting has no limit, and ignores the variable.
 		cmd.Env = append(cmd.Env, "SPOTKV_MTU=65535")

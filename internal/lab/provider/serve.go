@@ -118,6 +118,7 @@ func (f *fleet) prepare(o order) (err error) {
 		return err
 	}
 	f.founded.Store(f.record.Founded)
+	f.resumed = f.record.Founded
 	if err := f.order(doors); err != nil || !f.record.Founded {
 		return err
 	}

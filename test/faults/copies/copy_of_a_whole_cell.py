@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Six machines are imaged and keep running, and every key is overwritten. The images are started at new addresses behind a cut,
-with each other and the originals as seeds, and elect. Then the cut heals, while a client reads and writes through the gateway that ran throughout.
+with each other and the originals as seeds. Then the cut heals, while a client reads and writes through the gateway that ran throughout.
 With the argument `outage` the originals lose power first, and return.
 
-Right: no read gives an overwritten value, and 60 s later every gateway serves all that was confirmed.
+Right: the images elect nobody, no read gives an overwritten value, and 60 s later every gateway serves all that was confirmed.
 Control: the images are not started.
 """
 from cells import *
@@ -27,7 +27,7 @@ def story():
     m.cut(copies)
     for name, copy, at in [] if CONTROL else zip(originals, copies, addresses):
         m.node(copy, *m.place[name], at=at, seeds=",".join(addresses + [m.addresses(originals)]))
-    need(CONTROL or within(60, lambda: m.healthy(seeds=",".join(addresses))), "the images did not elect")
+    expect(CONTROL or not within(20, lambda: m.healthy(seeds=",".join(addresses))), "the images elected")
     if "outage" in sys.argv:
         m.cut_power(originals, {})
     expect_saved(m.client(), saved, 30, "before the cut heals")

@@ -26,7 +26,7 @@ def story():
     time.sleep(6)
     m.freeze(*old)
     for name in old:
-        shutil.copytree(m.path(name), m.path(name + ".image"))
+        take_image(m.path(name), m.path(name + ".image"))
     m.wake(*old)
     new = replace(m, old)
     time.sleep(20)
@@ -35,8 +35,7 @@ def story():
     save(m.client(), {key: b"new" for key in keys})
 
     for name in [] if CONTROL else old:
-        shutil.rmtree(m.path(name))
-        os.rename(m.path(name + ".image"), m.path(name))
+        revert(m.path(name), m.path(name + ".image"))
     for name in old:
         m.node(name, *m.place[name], at=m.address[name], seeds=m.addresses(old[:2] + new[:1]))
     m.some_seeds = lambda: m.addresses(old)

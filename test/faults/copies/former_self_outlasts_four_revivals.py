@@ -21,7 +21,7 @@ def story():
     time.sleep(6)
     m.freeze(*old)
     for name in old:
-        shutil.copytree(m.path(name), m.path(name + ".image"))
+        take_image(m.path(name), m.path(name + ".image"))
     m.wake(*old)
     new = [m.add(pool) for pool in POOLS]
     time.sleep(4)
@@ -43,8 +43,7 @@ def story():
     m.network("g1")
     m.cut(old + ["g1"])
     for name in old:
-        shutil.rmtree(m.path(name))
-        os.rename(m.path(name + ".image"), m.path(name))
+        revert(m.path(name), m.path(name + ".image"))
     start(*old)
     m.gate("g1")
     time.sleep(8)

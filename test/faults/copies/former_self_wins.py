@@ -18,7 +18,7 @@ def story():
     time.sleep(6)
     m.freeze(*old)
     for name in old:
-        shutil.copytree(m.path(name), m.path(name + ".image"))
+        take_image(m.path(name), m.path(name + ".image"))
     m.wake(*old)
     new = [m.add(pool) for pool in POOLS] if same else m.grow()
     time.sleep(4)
@@ -30,8 +30,7 @@ def story():
     m.network("g1")
     m.cut(old + ["g1"])
     for name in old:
-        shutil.rmtree(m.path(name))
-        os.rename(m.path(name + ".image"), m.path(name))
+        revert(m.path(name), m.path(name + ".image"))
         m.node(name, *m.place[name], at=m.address[name], seeds=m.addresses(old + new))
     m.gate("g1")
     time.sleep(8)

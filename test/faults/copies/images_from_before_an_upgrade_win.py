@@ -23,7 +23,7 @@ def story():
         time.sleep(6)
         m.freeze(*old)
         for name in old:
-            shutil.copytree(m.path(name), m.path(name + ".image"))
+            take_image(m.path(name), m.path(name + ".image"))
         m.wake(*old)
 
     def roll():
@@ -56,8 +56,7 @@ def story():
 
     m.cut(old)
     for name in old:
-        shutil.rmtree(m.path(name))
-        os.rename(m.path(name + ".image"), m.path(name))
+        revert(m.path(name), m.path(name + ".image"))
     m.binary = this if CONTROL else last
     start(old)
     need(within(40, lambda: m.healthy(seeds=m.addresses(old))), "the images did not elect")

@@ -29,7 +29,7 @@ def story():
     for name in imaged:
         if CONTROL:
             fleet.freeze(name)
-        shutil.copytree(fleet.path(name), fleet.path(name + "-image"))
+        take_image(fleet.path(name), fleet.path(name + "-image"))
         fleet.wake(name) if CONTROL else fleet.restart(name)
     save(client, {"cart": b"new"})
 
@@ -37,8 +37,7 @@ def story():
     for mark in glob.glob("/dev/shm/*/*"):
         os.unlink(mark)
     for name in imaged:
-        shutil.rmtree(fleet.path(name))
-        os.rename(fleet.path(name + "-image"), fleet.path(name))
+        revert(fleet.path(name), fleet.path(name + "-image"))
     for name in others:
         fleet.restart(name)
     began, client = time.monotonic(), fleet.gateway()

@@ -24,7 +24,7 @@ def story():
         need(within(45, lambda: not set(group) & set(m.awake())), "nodes outlived their notice")
         time.sleep(4)
     for name in imaged:
-        shutil.copytree(m.path(name), m.path(name + "c"))
+        take_image(m.path(name), m.path(name + "c"))
     start(names, rebooted=True)
     need(within(30, m.healthy), f"after the shutdown {m.health()}")
     save(m.client(), dict.fromkeys(saved, b"new"))
@@ -32,8 +32,7 @@ def story():
     away = first if "away" in sys.argv else []
     m.kill(*imaged, *away)
     for name in imaged:
-        shutil.rmtree(m.path(name))
-        shutil.copytree(m.path(name + "c"), m.path(name))
+        revert(m.path(name), m.path(name + "c"))
     start(imaged, rebooted=bool(away))
     m.gate("g1")
     stale, end = {"g0": 0, "g1": 0}, time.monotonic() + 22

@@ -16,15 +16,14 @@ def story():
     save(client, {f"k{i}": b"old" for i in range(40)})
     fleet.freeze(*old[:3])
     for name in old[:3]:
-        shutil.copytree(fleet.path(name), fleet.path(name + ".image"))
+        take_image(fleet.path(name), fleet.path(name + ".image"))
     fleet.wake(*old[:3])
     saved = save(client, {f"k{i}": b"new" for i in range(40)})
     time.sleep(10)  # for the witnesses to hear how far the logs have got
     fleet.kill(*old[:3])
     fleet.seeds = fleet.addresses(old)
     for name in old[:3]:
-        shutil.rmtree(fleet.path(name))
-        os.rename(fleet.path(name + ".image"), fleet.path(name))
+        revert(fleet.path(name), fleet.path(name + ".image"))
         fleet.restart(name)
     time.sleep(5)
     need(fleet.status()["shards"]["unavailable"] == 4, "the shards do not wait")

@@ -32,7 +32,7 @@ def story():
     time.sleep(3)
     for name in anchors:
         fleet.freeze(name)
-        system("cp", "-a", "--sparse=always", fleet.path(name), fleet.path(name + ".image"))
+        take_image(fleet.path(name), fleet.path(name + ".image"))
         fleet.wake(name)
     spot = fleet.spot(range(7, 7 + SPOT), pools=6)
     need(within(60, fleet.healthy), f"with new machines, {fleet.health()}")
@@ -42,8 +42,7 @@ def story():
 
     fleet.kill(*anchors)
     for name in [] if CONTROLLED else anchors:
-        shutil.rmtree(fleet.path(name))
-        os.rename(fleet.path(name + ".image"), fleet.path(name))
+        revert(fleet.path(name), fleet.path(name + ".image"))
     time.sleep(float(E("AWAY", 8)))
     need(within(30, fleet.healthy), f"without on-demand machines, {fleet.health()}")
     if stall := float(E("STALL", 3)):

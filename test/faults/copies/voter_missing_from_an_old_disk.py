@@ -17,7 +17,7 @@ def story():
     late = m.add("a3")
     need(within(10, lambda: late in m.held()), "the new machine did not join")
     m.freeze(late)
-    shutil.copytree(m.path(late), m.path("image"))
+    take_image(m.path(late), m.path("image"))
     m.wake(late)
     need((done := m.spotkv("drain", "--seed", m.seeds, *everyone[:2], seconds=80)).returncode == 0, f"drain said {done.stderr}")
     saved = save(m.client(), dict.fromkeys(keys, b"new"))

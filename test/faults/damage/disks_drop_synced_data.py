@@ -25,7 +25,7 @@ def story():
     fleet.seeds = fleet.addresses(voters)
     fleet.freeze(*voters)
     for name in lying:
-        shutil.copytree(fleet.path(name), fleet.path(name + "-image"))
+        take_image(fleet.path(name), fleet.path(name + "-image"))
     fleet.wake(*voters[:3])
     save(client, {"cart": b"new"})
 
@@ -33,8 +33,7 @@ def story():
     for mark in glob.glob("/dev/shm/*/*"):
         os.unlink(mark)
     for name in lying:
-        shutil.rmtree(fleet.path(name))
-        os.rename(fleet.path(name + "-image"), fleet.path(name))
+        revert(fleet.path(name), fleet.path(name + "-image"))
     for name in voters:
         fleet.restart(name)
     client = fleet.gateway()

@@ -18,14 +18,13 @@ def story():
     fleet.seeds = fleet.addresses(names)
     for name in survivors:
         fleet.kill(name)
-        shutil.copytree(fleet.path(name), fleet.path(name + ".old"))
+        take_image(fleet.path(name), fleet.path(name + ".old"))
         fleet.restart(name)
     save(client, {f"ballast{i}": os.urandom(8000) for i in range(300)})
     need(within(90, lambda: fleet.healthy() and (CONTROL or fleet.status()["shards"]["total"] > 32)), f"too few splits: {fleet.health()}")
     fleet.kill(*survivors)
     for name in survivors:
-        shutil.rmtree(fleet.path(name))
-        os.rename(fleet.path(name + ".old"), fleet.path(name))
+        revert(fleet.path(name), fleet.path(name + ".old"))
     fleet.restart("n1")
     need(within(30, lambda: len(os.listdir(fleet.path("n1/replicas/tables"))) > len(os.listdir(fleet.path("n2/replicas/tables"))), pause=0.01), "n1 fetches nothing")
     time.sleep(0.3)

@@ -32,7 +32,7 @@ def story():
 
     need(within(90, lambda: m.status()["shards"].get("anchored") == 64), "some shard has no anchor")
     m.freeze(anchor)
-    shutil.copytree(m.path(anchor), m.path("image"))
+    take_image(m.path(anchor), m.path("image"))
     m.wake(anchor)
     time.sleep(3)
     outage({anchor: m.path("image")})

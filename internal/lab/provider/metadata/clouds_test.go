@@ -19,6 +19,9 @@ func TestNodesUnderstandEveryCloud(t *testing.T) {
 			if place, err := provider.Describe(t.Context()); err != nil || place.Type != "big" || place.Zone == "" {
 				t.Fatal(place, err)
 			}
+			if id, err := provider.Instance(t.Context()); err != nil || id != "spot-1" {
+				t.Fatal(id, err)
+			}
 			var word cloud.Word
 			for _, doomed := range []bool{false, true, false} {
 				var deadline time.Time

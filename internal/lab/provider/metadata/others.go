@@ -14,7 +14,7 @@ func (s *Service) answerGCP(header http.Header, r *http.Request) (int, string) {
 	}
 	const root, project = "/computeMetadata/v1/instance/", "projects/1/"
 	switch r.URL.Path {
-	case root + "name":
+	case root + "name", root + "id":
 		return http.StatusOK, s.InstanceID
 	case root + "machine-type":
 		return http.StatusOK, project + "machineTypes/" + s.InstanceType
@@ -49,6 +49,8 @@ func (s *Service) answerAzure(r *http.Request) (int, string) {
 	switch r.URL.Path {
 	case "/metadata/instance/compute":
 		document = map[string]string{"name": s.InstanceID, "vmSize": s.InstanceType, "location": "region", "zone": s.Zone}
+	case "/metadata/instance/compute/vmId":
+		return http.StatusOK, s.InstanceID
 	case "/metadata/scheduledevents":
 		events := []azureEvent{{"1", "Preempt", "VirtualMachine", "Started", "", []string{s.InstanceID + "-neighbour"}}}
 		if !s.deadline.IsZero() {

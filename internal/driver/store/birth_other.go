@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func birthOf(path string) string { return inodeAt(path) }

@@ -1,0 +1,49 @@
+package detsim
+
+import (
+	"slices"
+)
+
+// An old disk comes in three ways. One that is *reverted* in place cannot be told from the true one. A *copy* has another
+// cluster.Seal, as the store would give it. A *twin* is a copy that runs beside its original. These stories start copies.
+
+const (
+	copiedDisk = "fault: copied disk"
+	cellCopied = "hazard: every machine starts from a copy of an old disk"
+)
+
+// copyOf returns another disk with an image's contents.
+func (w *world) copyOf(i *image) *image {
+	c := i.clone()
+	c.Seal = i.Seal.OfCopy(w.rand.Uint64())
+	return c
+}
+
+// copied puts copies in the place of some snapshots.
+func (w *world) copied(taken *snapshots) *snapshots {
+	for i := range taken.images {
+		taken.images[i] = w.copyOf(taken.images[i])
+	}
+	return taken
+}
+
+// copyDisk restarts a machine on a copy of its disk, or of an earlier image.
+func (w *world) copyDisk(m *machine) {
+	if m.image.Identity != nil {
+		w.rollBack(copiedDisk, m, func() { m.image = w.copyOf(pick(w, append(slices.Clone(m.backups), m.image)...)) })
+	}
+}
+
+// startAllOnCopies starts every machine from a copy that lacks a write. Nobody is left who knows better, and yet they must serve nothing.
+// When the true disks are back, that was a power loss.
+func (s *stage) startAllOnCopies() {
+	s.rest()
+	taken := s.copied(snapshot(s.running()))
+	everyone := func() bool { return slices.Equal(taken.of, s.machinesWhere(func(*machine) bool { return true })) }
+	if !s.overwrite() || !everyone() || !s.withinPromise(harm{restarted: taken.of}) {
+		return
+	}
+	mend := s.restoreUnheard(taken, cellCopied)
+	s.swapDisks(taken)
+	mend()
+}

@@ -1,0 +1,35 @@
+package mutants
+
+import "testing"
+
+func TestCopyMutants(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"every disk has the same seal": {simulated("TestACellOfCopiesServesNothing", ""),
+			edit{"core/replica/seal.go", "return a.Nonce != 0 && sealOf(a.Nonce) != seal", "return false"}},
+		"half of the voters may be copies": {catcher{"base/cluster", "^TestCopiesAndTheirOriginalsNeverBothCarry$", "both carry"},
+			edit{"base/cluster/tally.go", "t.Admitted | t.Doubtful&^t.Copies", "t.Admitted | t.Doubtful"}},
+		"each voter judges its own disk": {simulated("TestADiskThatACopyHasReplacedIsNoOriginal", "a copy has elected"),
+			edit{"core/replica/seal.go", "if other && s&cluster.Vouched == 0 {", "if other && s&cluster.Vouched == 0 && id == v.r.ID() {"}},
+		"the operator's word counts for nothing": {simulated("TestACellOfCopiesNeedsTheOperatorsWordOnce", "cannot be raised"),
+			edit{"core/replica/doubt.go", "s |= cluster.Vouched", "s |= 0"}},
+		"a copy claims its original's stop": {simulated("TestACopyLeavesAStopToItsOriginal", "has spent"),
+			edit{"core/node/inquiry.go", "if !s.host.AdmittedHere() {", "if false {"}},
+		"a copy resumes on its original's mark": {simulated("TestACopyIsNotResumedByItsOriginalsMark", "has resumed"),
+			edit{"core/replica/resume.go", " || sealOf(nonce) != h.Seal", ""}},
+		"a copy grants claims": {simulated("TestACopyIsNoWitness", "have vouched"),
+			edit{"core/node/node.go", "if !n.host.Copied() {", "if true {"}},
+		"a copy's progress is held against its original": {simulated("TestACopysProgressIsNotHeldAgainstItsOriginal", "cannot be raised"),
+			edit{"core/node/inquiry.go", "s.oldDisk || s.roster.Self().Copy()", "s.oldDisk"}},
+		"an original gives way to a copy": {simulated("TestACopyOfAWholeCellGivesWayOnContact", "has given way"),
+			edit{"core/node/twin.go", "case r.twin.Copy() && ", "case false && "}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}
