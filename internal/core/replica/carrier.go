@@ -28,15 +28,6 @@ type carriage struct {
 	heard time.Duration
 	// leaderless has until when each member that has asked for a leader is taken to have none.
 	leaderless map[cluster.NodeID]time.Duration
-	// told is how things stood when it last told the others, and repeats since when they have stood so.
-	told    carriageNews
-	repeats repeats
-}
-
-// carriageNews is all that the other members hear of at once.
-type carriageNews struct {
-	since                  time.Duration
-	written, term, version uint64
 }
 
 // imperilled reports whether a replica is doomed, and its shard can save writes on doomed machines alone.
@@ -145,13 +136,6 @@ func (c *carriage) spread(r *Replica) {
 	if r.leader != nil {
 		c.written = r.leader.serving.LastWrite()
 	}
-	if news := (carriageNews{c.since, c.written, r.Term(), r.state.Config.Version}); news != c.told {
-		c.told, c.repeats = news, repeats{}
-	}
-	if !c.repeats.due(r.host) {
-		return
-	}
-	c.repeats.note(r.now())
 	for _, m := range r.state.Config.Members {
 		if m.ID != r.ID() {
 			r.send(&wire.ShardMessage{Kind: wire.Carried, To: m.ID, Term: r.Term(), Index: c.written})

@@ -136,11 +136,35 @@ func TestLeadersGetTheFirstUseOfLateReplacements(t *testing.T) {
 	})
 }
 
-// The leaders' own messages fill such links, and leave too little for the offers.
-func TestOpenBugMovesCrowdOutTheSalvageOnTheThinnestLinks(t *testing.T) {
+// Unpaced, the pre-votes, reports and word of carried shards would fill such links.
+func TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks(t *testing.T) {
+	mustKeepAllOnThinLinks(t, 0, 20_000)
+}
+
+// Each survivor hears too few of its cell, and asks the others for their tables every second.
+func TestTablesDoNotJamTheSalvage(t *testing.T) {
+	mustKeepAllOnThinLinks(t, 4, 9_000)
+}
+
+// The planner's machine is one of the three that stay, and every report names hundreds of shards.
+func TestReportsDoNotQueueBeforeThePlanner(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	if lost := lostOnThinLinks(t, 20_000, takeHolders(0)); lost > 0 {
-		t.Skipf("expected to fail: %d shards have no copy (journal/bugs/offers-jam-the-rescue.md)", lost)
+	bytes := 0
+	lostOnThinLinks(t, 15_000, func(w *world, holders []*machine) {
+		takeHolders(0)(w, holders)
+		for _, m := range holders {
+			m.process.sent = func(f *wire.Frame) {
+				for _, c := range f.Control {
+					if _, ok := c.(*wire.Report); ok {
+						bytes += len((&wire.Frame{Control: []wire.Control{c}}).Append(nil))
+					}
+				}
+			}
+		}
+	})
+	t.Log(bytes, "bytes")
+	if bytes > 15_000*int(shortNotice/time.Second)/2 {
+		t.Error("the reports take over half of the planner's link")
 	}
 }
