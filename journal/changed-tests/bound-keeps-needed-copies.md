@@ -10,9 +10,10 @@ The bound was wrong, for two reasons:
 - In 9257114112 every machine has a notice. The judge of custody fails any run that gives up a copy while no other is on a machine without a notice. So no product could pass both checks.
 - In 17995283278360 no shard has a fourth copy without a notice. The shard that gave up its room would need it back 90 s later, and park then, or have fewer copies when the second wave came.
 
-The bound now takes a copy for spare only beside three pools without a notice. It is unchanged where disks have room, and wherever a fourth copy stays.
+The bound now takes a copy for spare only beside three pools without a notice. For a last copy, one such pool among three that outlast the deadline is enough, as the guarantees say.
+The first version left that out, and so was weaker about losses. A review by another model found it. The bound is unchanged where disks have room, and wherever a fourth copy stays.
 It no longer demands that one shard's parking be put off at the price of a copy that another will need.
 
 The other way was to teach the planner that trade. It would delete data in a wave to gain service for 90 s, and data outranks service.
 
-`TestTheBound` has the new case. The planted bugs that the bound must find, among them "spare copies keep their room", are still found.
+`TestTheBound` has the new cases. The planted bugs that the bound must find, among them "spare copies keep their room", are still found.

@@ -114,7 +114,7 @@ func (p *schedule) meet(pools int, deadlines []time.Duration) bool {
 	for _, deadline := range deadlines {
 		for i := range p.shards {
 			for len(poolsPast(p.inTime(i, deadline), deadline)) < pools {
-				if !p.copy(i, deadline) {
+				if !p.copy(i, deadline, pools == 1) {
 					return false
 				}
 			}
@@ -124,7 +124,8 @@ func (p *schedule) meet(pools int, deadlines []time.Duration) bool {
 }
 
 // copy gives a shard one more pool, over the links that are free soonest, and reports whether that is in time.
-func (p *schedule) copy(shard int, deadline time.Duration) bool {
+// Last means that the shard would otherwise be lost.
+func (p *schedule) copy(shard int, deadline time.Duration, last bool) bool {
 	c := &p.shards[shard]
 	sources := slices.DeleteFunc(p.inTime(shard, deadline), func(s *site) bool { return s.end < deadline })
 	if len(sources) == 0 {
@@ -139,7 +140,7 @@ func (p *schedule) copy(shard int, deadline time.Duration) bool {
 		if s.end <= p.horizon || slices.Contains(taken, s.pool) {
 			continue
 		}
-		spares, fits := p.makeRoom(s, c.bytes)
+		spares, fits := p.makeRoom(s, c.bytes, last)
 		free := p.receiving[s]
 		if len(spares) > 0 {
 			free = max(free, evictionTime)
@@ -164,8 +165,7 @@ func (p *schedule) copy(shard int, deadline time.Duration) bool {
 }
 
 // makeRoom returns the shards whose copies a machine must give up to take some bytes.
-// A copy is spare if its shard has three other pools without a notice. Otherwise its shard would need the room back.
-func (p *schedule) makeRoom(s *site, bytes int64) (spares []int, fits bool) {
+func (p *schedule) makeRoom(s *site, bytes int64, last bool) (spares []int, fits bool) {
 	if s.space == 0 {
 		return nil, true
 	}
@@ -176,11 +176,21 @@ func (p *schedule) makeRoom(s *site, bytes int64) (spares []int, fits bool) {
 		}
 	}
 	for i, c := range p.shards {
-		if excess > 0 && slices.Contains(c.holders, s) && len(poolsPast(without(c.holders, s), never-1)) >= promisedPools {
+		if excess > 0 && slices.Contains(c.holders, s) && p.suffice(without(c.holders, s), last) {
 			spares, excess = append(spares, i), excess-c.bytes
 		}
 	}
 	return spares, excess <= 0
+}
+
+// suffice reports whether a shard can do with some holders, and so spare its other copy: three pools have no notice.
+// For another shard's last copy one such pool is enough, if three outlast the horizon.
+func (p *schedule) suffice(holders []*site, last bool) bool {
+	staying := len(poolsPast(holders, never-1))
+	if last {
+		return staying > 0 && len(poolsPast(holders, p.horizon)) >= promisedPools
+	}
+	return staying >= promisedPools
 }
 
 func without(sites []*site, s *site) []*site {

@@ -24,7 +24,9 @@ func TestTheBound(t *testing.T) {
 		"one that leaves soon after":     {ends: []time.Duration{soon, soon, soon, soon + time.Second}, shards: 1, pools: 1},
 		"a fourth copy makes room":       {ends: []time.Duration{soon, soon, soon, never, never, never, never}, space: 200, shards: 1, others: 1, pools: 1, met: 1},
 		"a third does not":               {ends: []time.Duration{soon, soon, soon, never, never, never}, space: 200, shards: 1, others: 1, pools: 1},
-		"nor one beside a later notice":  {ends: []time.Duration{soon, soon, soon, never, later, later, later}, space: 200, shards: 1, others: 1, pools: 1},
+		"one beside later notices does":  {ends: []time.Duration{soon, soon, soon, never, never, later, later}, space: 200, shards: 1, others: 1, pools: 1, met: 1},
+		"but only for a last copy":       {ends: []time.Duration{soon, never, never, never, never, later, later}, space: 200, shards: 1, others: 1, pools: 3},
+		"and not the last that stays":    {ends: []time.Duration{soon, soon, soon, later, later, later, later}, space: 200, shards: 1, others: 1, pools: 1},
 		"last copies that come too late": {ends: []time.Duration{soon, later, later, never}, shards: 11, pools: 3},
 	} {
 		o := outlook{}
