@@ -296,10 +296,13 @@ func TestNoWriteIsSavedPastAMemberThatTheLeaderHasNotHeardOf(t *testing.T) {
 			t.Fatal("no copy was made")
 		}
 		s.crash(last)
-		s.sendOrder(s.leader(s.shard), s.shard, wire.MoveLeader, heir.id, 0)
-		if !s.await(time.Second, func() bool { return s.leader(s.shard) == heir }) {
-			t.Fatalf("%s does not lead %v", heir.name, s.leader(s.shard).replicas[s.shard])
+		// No other voter's pre-votes arrive, so whoever leads after a restart of the leader is the heir.
+		rivals := s.ensnare(func(from, _ *host, f *wire.Frame) bool { return from != &heir.host && s.carries(f, wire.PreVote) })
+		s.restartNow(s.leader(s.shard))
+		if !s.await(5*time.Second, func() bool { return s.leader(s.shard) == heir }) {
+			t.Fatalf("%s does not lead", heir.name)
 		}
+		rivals(false)
 		for slices.ContainsFunc(s.allBut(last), (*machine).up) {
 			s.start(s.near, s.drawWrite(s.key))
 			s.pass(time.Second / 2)
