@@ -1,4 +1,4 @@
-# Offers of salvages crowded out the rescue, and half of the shards were lost (open in part)
+# Offers of salvages crowded out the rescue, and half of the shards were lost
 
 **Found by** a model tester, on real processes (`test/faults/waves/offers_jam_the_rescue.py`).
 
@@ -42,4 +42,45 @@ So real links must be several times wider than the simulation's, and the gain th
 A fourth try had leaders refuse new members once their node was late. At 15, 20 and 25 kB/s that lost 70, 31 and 23 shards, against 66, 38 and 32 on the same later source. It was not kept.
 A model tester took a whole cell of 36 machines, with 5,000 shards in the cluster, on 16 shared cores, before these two fixes. Nothing was lost.
 
-**Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, four planted bugs, the check, and `TestOpenBugMovesCrowdOutTheSalvageOnTheThinnestLinks`.
+## One window for all that is repeated
+
+**What filled the links.** Not the leaders' moves, as was guessed above. At 20 kB/s it was 83,000 pre-votes, 68,000 words that a shard is carried, and reports. The planner's link was 38 s behind at 15 kB/s, mostly with lists of leaderless replicas.
+Pings waited behind those, so machines took each other for dead. Each then asked the others for their tables every second, and those answers were half of all bytes at 10 kB/s.
+
+**Fix.** The rule of the second fix now holds for all of these, and is written once (`roster/window.go`): 32 items, a ping, and a rest as long as its round trip.
+Messages between replicas wait in one queue, where a later one replaces an earlier (`replica/repeats.go`). That replaced `heirlines.go`, `reminders.go`, and the back-off in `carrier.go`. It is in the core, so the simulation and real nodes run the same code.
+
+These are the shards lost of 400 in the simulation, one run each. Runs a few kB/s apart differ by several shards.
+
+| kB/s | 10 | 11 | 12 | 13 | 14 | 15 | 16 | 18 | 20 | 25 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 208 | 165 | 148 | 151 | 129 | 107 | 56 | 44 | 27 | 33 |
+| After | 3 | 1 | 4 | 0 | 1 | 0 | 0 | 0 | 0 | 0 |
+
+With four holders dead, 150, 146, 164 and 60 were lost at 8, 9, 10 and 12 kB/s, and now none. At 70, 75, 85 and 90 kB/s leaders moved 300, 259, 351 and 323 shards before, and 374, 300, 355 and 263 after. The rest were salvaged.
+On real processes, 1,000 shards on links of 1 Mbit/s lost 104 before and none after, in one run each. Some then needed `recover`.
+
+**What each part gains.** Shards lost at 10 kB/s, with leaders and with four holders dead, on drafts of the change:
+
+| Through the window | With leaders | Four dead, at 8 kB/s |
+|---|--:|--:|
+| Messages between replicas | 80 | 43 |
+| And reports | 33 | 39 |
+| And the answers to joins | 8 | 0 |
+
+**What else was tried.**
+
+| Try | Result |
+|---|---|
+| Dropping in the simulated link while it is 100 ms behind | 12, 1 and 0 lost at 10, 15 and 20 kB/s. A real sender cannot see the queue at the receiver, so this only showed the way. Plain dropping also favours the shards that tick first |
+| No back-off for a message that says nothing new | 158,000 words of carried shards at 80 kB/s, where leaders then moved only 240 shards |
+| Leaders' orders through the window too | Leaders moved 240 shards at 80 kB/s, against 373. The planner already bounds those orders |
+| Windows of 8, 16 and 64 | 149, 120 and 76 lost at 10 kB/s, against 14 to 40 with 32 |
+| Each holder sends its first copies in another order | No gain |
+| A lost window opens after 1 s or 10 s | 9 and 0 lost at 10 kB/s, against 8 with 3 s. Ten seconds is too long for a pre-vote behind a lost ping |
+| Deleting `busyheirs.go` | As few were lost, but a busy machine got 7,717 offers in 4 s, where its test allows 3,500. Each refused offer is news to the window. It stays |
+| Deleting the spacing of orders to voters | 2,018 orders in 6 s on a fast link, where its test allows 1,200. It stays |
+
+**What is left.** Under 15 kB/s, which is 120 kbit/s, a few of 400 shards are still lost. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
+
+**Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, and for the window `TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks`, `TestTablesDoNotJamTheSalvage` and `TestReportsDoNotQueueBeforeThePlanner`. Five planted bugs, and the check.
