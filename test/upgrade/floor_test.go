@@ -26,6 +26,11 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 	if err == nil || !strings.Contains(string(out), "recover with the release that the nodes run") {
 		t.Errorf("recover ended with %v:\n%s", err, out)
 	}
+	f.start(newGateway, newer)
+	f.awaitLog(newGateway, "first upgrade its nodes to release 0.9")
+	if f.wait(newGateway) == nil {
+		t.Error("the gateway exited as if all were well")
+	}
 	f.refuseOutOfTurn(2, "reads only up to format 6")
 	f.start(2, older)
 
@@ -49,13 +54,10 @@ func TestOnlyTheLastReleaseRunsBesideThisOne(t *testing.T) {
 
 	t.Log("the gateway and the commands of 0.8")
 	const told = "older than release 0.9"
-	for _, command := range [][]any{{"get", "n"}, {"incr", "n"}} {
+	for _, command := range [][]any{{"get", "n"}, {"incr", "n"}, {"mset", "n", 5, "a", 5, "b", 5, "c", 5}} {
 		if err := old.Do(t.Context(), command...).Err(); err == nil || !strings.Contains(err.Error(), told) {
 			t.Errorf("%v got %v", command, err)
 		}
-	}
-	if old.MSet(t.Context(), "n", 5, "a", 5, "b", 5, "c", 5).Err() == nil {
-		t.Error("a transaction was confirmed")
 	}
 	for _, args := range [][]string{{"drain", name(5)}, {"standbys", "off"}} {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)

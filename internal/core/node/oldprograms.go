@@ -50,6 +50,10 @@ func (n *Node) refuseOldRequest(from cluster.NodeID, q *wire.Request) bool {
 		reply.Status = wire.Harmful
 	default:
 		reply.Body = []byte("-ERR " + errOldProgram.Error() + "\r\n")
+		if step := wire.DecodeStep(q.Body); step != nil && step.Kind.Locks() {
+			declined := wire.StepReply{Outcome: wire.StepDeclined, Body: reply.Body}
+			reply.Body = declined.Append(nil)
+		}
 	}
 	n.out.Reply(cluster.Contact{ID: from}, &reply)
 	return true
