@@ -18,7 +18,7 @@ type recoverCommand struct {
 	Lost            []string `arg:"" optional:"" help:"Names, ids or addresses of the machines that will never return."`
 	AllSilent       bool     `help:"Take every machine that does not answer to be lost."`
 	AcceptDataLoss  bool     `help:"Rebuild shards even if a saved write could be missing."`
-	DiscardDamaged  bool     `help:"Rebuild a shard even if its last or latest copies have bad blocks, and delete those."`
+	DiscardDamaged  bool     `help:"Rebuild a shard even if its last or latest copies have bad blocks. It is rebuilt from a sound copy that is older, or else from all that can be read."`
 	LeaveDamaged    bool     `help:"Leave such a shard down and rebuild the others, though that fences machines with copies of it."`
 	NothingElseRuns bool     `help:"Go ahead even if all survivors have been away: the cluster has not gone on among other machines."`
 	FenceCommand    string   `placeholder:"COMMAND" help:"A shell command that switches one lost machine off, and exits 0 once it is off. It runs for each before anything changes, with FENCE_NAME, FENCE_HOST, FENCE_ADDRESS, FENCE_POOL, FENCE_ZONE and FENCE_ID set."`
@@ -61,7 +61,7 @@ func describePlan(plan *admin.Recovery) string {
 	if len(plan.Recreated) == 0 {
 		return plan.String()
 	}
-	return fmt.Sprintf("%v\nAfterwards, fill only the empty shards from a backup, by giving `spotkv restore` these flags:\n  --existing keep --hashes %v", plan, backup.Hashes(plan.Recreated))
+	return fmt.Sprintf("%v\nAfterwards, fill in only what is lost from a backup, by giving `spotkv restore` these flags:\n  --existing keep --hashes %v", plan, backup.Hashes(plan.Recreated))
 }
 
 // switchOff runs the fence command. A machine's facts go in variables, so that no name is ever read as shell code.

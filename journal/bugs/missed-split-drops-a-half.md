@@ -1,4 +1,4 @@
-# A member that missed a split gave up the upper half too early (open in part)
+# A member that missed a split gave up the upper half too early
 
 **Found by** reading, as a limit of the design. A [model-made review](../review-of-splits.md) then scripted it, and a model tester lost 130 of 200 keys on real processes (`test/faults/copies/d4_missed_split_drops_a_half.py`).
 
@@ -45,3 +45,5 @@ A replica with any bad block at first kept no relic. It now tries the count, whi
 
 **Test.** `TestAMemberThatMissedASplitKeepsTheUpperHalf`, with a planted bug, and `TestAMemberThatTheParentHasRemovedKeepsTheUpperHalf` cover the first two ways, and `TestARecoveryFindsAChildsLastRows` the third.
 `TestHeirsKeepTheRowsOfAShardThatIsReplacedOrDropped` cuts the real store's power after the commit, but not in the middle of it.
+
+**Since then** a bad block no longer costs the upper half: see [recovering from a damaged copy](../recovering-from-a-damaged-copy.md).

@@ -15,6 +15,7 @@ const Format7 Format = 7
 // refuse, skip or misread, on a disk or on the wire, waits behind this one gate:
 //
 //   - dated hidden tokens, which may also carry a read, and the row of a shard's horizon
+//   - relics whose totals a bad block has spoilt, and recoveries from the readable rows of a damaged replica
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

@@ -126,9 +126,13 @@ type ReplicaFacts struct {
 	Damaged bool
 	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.
 	Unreadable bool `cbor:",omitempty"`
+	// Remnant means that it has bad blocks, and that a shard can be rebuilt from its other rows.
+	// LostHashes are those that this gives up. They are known once the replica has been verified.
+	Remnant    bool                `cbor:",omitempty"`
+	LostHashes []cluster.HashRange `cbor:",omitempty"`
 	// Hollow means that it has only a vote, and no rows: it has missed the split that made its shard.
 	Hollow bool `cbor:",omitempty"`
-	// Relic means that it is Hollow, but has readable rows from before the split.
+	// Relic means that it is Hollow, but has rows from before the split, which are readable or a Remnant.
 	Relic bool `cbor:",omitempty"`
 	// Unled means that it has had no leader since its node started, or has not heard a majority since that was paused.
 	Unled bool `cbor:",omitempty"`

@@ -105,7 +105,7 @@ func awaitsRoomForRelics(r *Replica, depth cluster.Depth) bool {
 	return depth > r.state.Config.Depth && hasRows(r) && r.host.Disk.Free() <= r.host.Unstored()
 }
 
-// cutRelics takes a closed replica apart. It returns nil if the rows cannot be read.
+// cutRelics takes a closed replica apart. A bad block spoils only the relics' totals, which a recovery counts again.
 func cutRelics(old *Replica, depth cluster.Depth) map[cluster.ShardID]relic {
 	h, s := old.host, &old.state
 	if !hasRows(old) {
@@ -113,8 +113,8 @@ func cutRelics(old *Replica, depth cluster.Depth) map[cluster.ShardID]relic {
 	}
 	relics := map[cluster.ShardID]relic{}
 	for shard := range h.Spec.Children(old.shard, s.Config.Depth, depth) {
-		d, err := old.serving.DivideNow()
-		if err != nil {
+		d, exact := old.serving.DivideNow()
+		if !exact && !h.keepsRemnants() {
 			return nil
 		}
 		old.applyNormal(&raftpb.Entry{Index: new(s.Applied), Term: new(s.AppliedTerm), Data: d.Changes})

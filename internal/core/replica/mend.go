@@ -54,13 +54,20 @@ func (r *Replica) Inspect(done func(disk.Mend)) (least uint64) {
 	return r.drafted
 }
 
-// Verify reads the stored rows through, after which Unreadable knows of any bad block. It may call done at once.
+// Verify reads the stored rows through, after which Facts tells of any bad block. It may call done at once.
 func (r *Replica) Verify(done func()) {
-	if mender, able := r.host.Disk.(disk.Mender); able {
-		mender.Verify(r.span, done)
-	} else {
+	mender, able := r.host.Disk.(disk.Mender)
+	if !able {
 		done()
+		return
 	}
+	mender.Verify(r.span, func() {
+		if r.Unreadable() {
+			r.findLostHashes(done)
+		} else {
+			done()
+		}
+	})
 }
 
 // readySources has the other members apply what this one has, if no leader will. Only then can they give it a patch.

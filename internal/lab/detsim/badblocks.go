@@ -93,11 +93,26 @@ func (d *drive) Snapshot(span rows.Span) disk.Snapshot {
 	return d.clone()
 }
 
+// bequeathBadBlocks leaves each heir the part of a hole that lies among its rows.
+func (d *drive) bequeathBadBlocks(heirs []disk.ShardChanges) {
+	for _, heir := range heirs {
+		bad := d.badBlockIn(heir.Span)
+		if bad == nil {
+			continue
+		}
+		inside, _ := rows.Part([]rows.Span{bad.hole}, []rows.Span{heir.Span})
+		if len(inside) > 0 {
+			d.m.image.badBlocks[heir.Shard] = &badBlock{heir.Span, inside[0], d.p.w.now}
+		}
+	}
+}
+
 // forgetBadBlocks follows a durable change.
 func (d *drive) forgetBadBlocks(c *change) {
 	maps.DeleteFunc(d.m.image.badBlocks, func(shard cluster.ShardID, bad *badBlock) bool {
 		_, touched := c.states[shard]
-		replaced := touched && c.kind.moves()
+		refilled := slices.ContainsFunc(c.shards, func(s disk.ShardChanges) bool { return s.Shard == shard && s.Whole })
+		replaced := refilled || (touched && c.kind.moves())
 		d.p.w.reachedIf(replaced, badBlockReplaced)
 		d.p.w.reachedIf(bad == c.mended, badBlockMended)
 		return replaced || bad == c.mended
@@ -115,6 +130,7 @@ type spoiltRows struct {
 func (s *spoiltRows) readable(key []byte) bool {
 	if s.bad.hole.Contains(key) {
 		s.drive.p.w.reached[badBlockRead]++
+		s.drive.m.metBadBlock = true
 		s.err, s.drive.found[s.bad] = errBadBlock, true
 		return false
 	}

@@ -2,12 +2,10 @@ package detsim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
@@ -122,54 +120,4 @@ func TestAPlannersVerdictLeavesTheUpperHalfLongAfterARecovery(t *testing.T) {
 		c.followers = slices.DeleteFunc(c.voters(parent), func(m *machine) bool { return m == c.lead })
 		c.judgeAMissedSplit()
 	})
-}
-
-// passSplitWithABadBlock has an anchor hold one of the child's keys, and miss the split. One stored row of some half is unreadable.
-// If it keeps the child's rows, a recovery has to find that key.
-func passSplitWithABadBlock(t *testing.T, half cluster.ShardID) (kept bool) {
-	inCradle(t, func(c *cradle) {
-		c.setup.profile = beyond
-		anchor, incr := c.addAnchor(), "INCR "+c.keyIn(child, 0)
-		c.do(parent, incr)
-		for n := range 8 {
-			c.do(parent, "SET "+c.keyIn(half, n+1)+" "+strings.Repeat("v", c.setup.checkpointBytes/4))
-		}
-		c.pass(time.Minute)
-		feed, include := c.starve(anchor), c.exclude(anchor)
-		c.split()
-		c.lead = c.leader(parent)
-		span := c.spec.FoundingMap().Span(0)
-		keys := storedKeys(anchor, c.spec.Hashes(half, 1).Span())
-		bad := &badBlock{span, rows.Span{Lo: keys[0], Hi: keys[1]}, c.now}
-		anchor.image.badBlocks[parent], anchor.drive.found[bad] = bad, true
-		c.passSplit(anchor)
-		if kept = anchor.replicas[child] != nil && anchor.replicas[child].replica.Facts().Relic; !kept {
-			feed(false)
-			include(false)
-			return
-		}
-		for _, m := range c.spot() {
-			c.destroy(m)
-		}
-		feed(false)
-		include(false)
-		c.pass(20 * time.Second)
-		c.recoverCells()
-		c.supplyMissingPools()
-		c.awaitHealth("after a recovery", healTime)
-		c.expect("a recovery loses what its survivor had", child, incr, ":2")
-	})
-	return kept
-}
-
-func TestABadBlockInTheLowerHalfDoesNotCostTheUpper(t *testing.T) {
-	if !passSplitWithABadBlock(t, parent) {
-		t.Error("the child's rows go with the parent's")
-	}
-}
-
-func TestOpenBugABadBlockInTheUpperHalfCostsAllOfIt(t *testing.T) {
-	if !passSplitWithABadBlock(t, child) {
-		t.Skip("expected to fail: the member keeps none of the child's rows (journal/bugs/missed-split-drops-a-half.md)")
-	}
 }

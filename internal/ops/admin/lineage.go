@@ -70,9 +70,9 @@ func willSplit(h held, fellows []held, repairs []Repair) bool {
 		!slices.ContainsFunc(fellows, func(f held) bool { return f.Config.Version > h.Config.Version && f.Config.Member(h.Replica) == nil })
 }
 
-// bearer returns the readable forebear with the latest log, or nil.
+// bearer returns the forebear with the latest log of those with any readable rows, or nil.
 func bearer(forebears []held) *held {
-	readable := slices.DeleteFunc(slices.Clone(forebears), func(h held) bool { return h.Unreadable && !h.Relic })
+	readable := slices.DeleteFunc(slices.Clone(forebears), func(h held) bool { return h.Unreadable && !h.Relic && !h.Remnant })
 	if len(readable) == 0 {
 		return nil
 	}
@@ -96,7 +96,7 @@ func (r *Repair) takeOver(owners cluster.Map, byShard map[cluster.ShardID][]held
 	if at := slices.IndexFunc(replicas, func(h held) bool { return h.node == r.Node && h.Hollow }); at >= 0 {
 		r.Rebuild.Replica = replicas[at].ReplicaFacts
 	}
-	if at := slices.IndexFunc(forebears, func(h held) bool { return h.node == r.Node && (h.Hollow || !h.Unreadable) }); at >= 0 {
+	if at := slices.IndexFunc(forebears, func(h held) bool { return h.node == r.Node && (h.Hollow || h.Remnant || !h.Unreadable) }); at >= 0 {
 		h := forebears[at]
 		if r.Unborn = true; !willSplit(h, byShard[h.Shard], repairs) {
 			r.Rebuild.CutUp = &wire.Forebear{Shard: h.Shard, Depth: owners.Range(h.Shard).Depth}

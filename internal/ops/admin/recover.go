@@ -17,7 +17,7 @@ var ErrDataLoss = errors.New("a saved write could be missing: wait for the machi
 var errOnlyFenced = errors.New("the lost machines may be fenced already, and then the plan's shards stay down until this is run again")
 
 // ErrDamagedCopies ends a recovery that has spared the damaged copies of some shard.
-var ErrDamagedCopies = errors.New("some shards stay down, since their latest copies have bad blocks and rebuilding them would delete those. " +
+var ErrDamagedCopies = errors.New("some shards stay down, since their latest copies have bad blocks and rebuilding them would give up the rows in those for good. " +
 	"Bring back a machine with a sound copy, unless it was fenced. Or save the survivors' data directories, and pass --discard-damaged")
 
 // ErrFenceBarsCopies ends a recovery that has held back a fence for the sake of a spared shard.
@@ -34,7 +34,7 @@ type RecoverOptions struct {
 	AllSilent bool
 	// AcceptDataLoss allows rebuilding a shard that could lack a saved write.
 	AcceptDataLoss bool
-	// DiscardDamaged allows rebuilding a shard without damaged copies that are its last or latest.
+	// DiscardDamaged allows rebuilding a shard though its last or latest copies have bad blocks.
 	DiscardDamaged bool
 	// LeaveDamaged allows fencing the other members of such a shard while it stays down.
 	LeaveDamaged bool
@@ -59,7 +59,7 @@ type Recovery struct {
 	// Of the fenced machines, some are switched off first. The rest are taken to be off on the operator's word.
 	SwitchOff   []cluster.Machine
 	TakenForOff []cluster.NodeID
-	// Recreated has the hashes of the shards that come back empty.
+	// Recreated has the hashes that come back empty: those of whole shards, and of bad blocks.
 	Recreated []cluster.HashRange
 	// Stranded has the other shards that may drop a confirmed transaction, each with some of its keys.
 	Stranded map[cluster.ShardID][]string
@@ -84,7 +84,7 @@ func (r *Recovery) worseThan(shown *Recovery) bool {
 	}
 	return slices.ContainsFunc(r.Repairs, func(now Repair) bool {
 		was := before[now.Shard()]
-		return now.Loss > was && (was == NoLoss || now.Loss == AllLost)
+		return now.Loss > was && (was == NoLoss || now.Loss >= PartLost)
 	})
 }
 
@@ -480,6 +480,7 @@ func summarize(cells []*cellRecovery) *Recovery {
 			if repair.Loss == AllLost {
 				r.Recreated = append(r.Recreated, cell.spec.Hashes(repair.Shard(), repair.Rebuild.Depth))
 			}
+			r.Recreated = append(r.Recreated, repair.Rebuild.Replica.LostHashes...)
 		}
 		for _, m := range slices.Concat(cell.answering, cell.quiet) {
 			r.Names[m.ID] = Label(&m)

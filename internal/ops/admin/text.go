@@ -93,7 +93,7 @@ func (r *Recovery) String() string {
 		if repair.Loss == AllLost {
 			how = fmt.Sprintf("Recreate %s empty on %s", ShardLabel(from.Shard), r.Name(repair.Node))
 		}
-		if len(repair.Discards) > 0 {
+		if len(repair.Discards) > 0 && repair.Loss != PartLost {
 			how += ", and delete its damaged copies on " + r.list(repair.Discards)
 		}
 		lines = append(lines, fmt.Sprintf("%s; %v.", how, repair.Loss))

@@ -147,35 +147,6 @@ func (d *dividing) propose(call *eval.Call) {
 	l.office.ProposeSplit(&entry.Division{Changes: changes, Keys: d.AllKeys(), Bytes: d.Bytes})
 }
 
-// DivideNow divides the applied rows of a closed shard in one go, on the event loop. Only a recovery from before a split needs that.
-// An error means that a read failed, so that the counts may be wrong.
-func (s *Shard) DivideNow() (*entry.Division, error) {
-	_, upper := s.hashes.Halves()
-	d, stored := eval.Division{Middle: upper.Span().Lo, From: s.span.Lo}, s.front.Disk.Snapshot(s.span)
-	var changes []byte
-	for written := rows.NewLayer(); ; {
-		call, last := &eval.Call{Lane: eval.Large, Writable: true}, !s.span.Contains(d.From)
-		s.prepareCall(call, s.ledger, 0)
-		call.Locks = nil
-		call.Tx.Begin(rows.Overlay{Top: written, Base: s.AppliedOver(stored)})
-		if s.front.Evaluator.Divide(call, &d, eval.DivisionStep{Last: last}); call.Err != nil {
-			if err := stored.Close(); err != nil {
-				return nil, err // rows in a bad block seemed to be missing
-			}
-			panic(call.Panic) // the replica is closed, and only a restart brings it back as it was
-		}
-		if changes = entry.AppendTotals(changes, &call.Effects); !last {
-			continue
-		}
-		for _, txn := range s.ledger.Txns.All() {
-			if txn.Prepared() { // it ended before the split, in the part of the log that is lost
-				changes = entry.AppendStep(changes, &wire.Step{Kind: wire.Release, ID: txn.ID})
-			}
-		}
-		return &entry.Division{Changes: entry.AppendRows(changes, written), Keys: d.AllKeys(), Bytes: d.Bytes}, stored.Close()
-	}
-}
-
 // divisionTask is one step as a job.
 type divisionTask struct {
 	dividing *dividing
