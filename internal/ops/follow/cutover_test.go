@@ -359,7 +359,7 @@ func TestAPausedCutOverIsOvertaken(t *testing.T) {
 				other := b
 				if otherFails {
 					other = b.tapping(func(call router.Call) (err error) {
-						if bytes.Contains(call.Body, []byte("_wipe")) { // so it has the turn
+						if bytes.Contains(call.Body, []byte("_stamp")) { // so it has the turn
 							err = errKilled
 						}
 						return err

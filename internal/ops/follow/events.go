@@ -63,15 +63,15 @@ func (l *listener) copy(ctx context.Context, master *conn, events *subscription,
 		return master.dump(slices.DeleteFunc(keys, func(k key) bool { return !slots.Has(k.slot()) }), func(_ key, e *command.Entry) error { return l.sink.load(ctx, e) })
 	}
 	first, err := master.standing()
-	if err == nil {
-		err = l.sink.wipe(ctx, command.Databases, slots)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = master.scan(func(keys []key) error {
+	err = l.sink.replace(ctx, slots, func() error {
+		return master.scan(func(keys []key) error {
 			keys = slices.DeleteFunc(keys, func(k key) bool { return !admit(k) })
 			return load(append(keys, events.take(maxChangedBytes/8)...))
 		})
-	}
+	})
 	for ; err == nil; err = pause(ctx, roundPause) {
 		before, err := master.standing()
 		if err != nil {

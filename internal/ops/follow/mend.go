@@ -19,10 +19,8 @@ const turnBits = 40
 // newMender returns a sink that writes beside the follower, as one more part. Nothing of an earlier turn's can land after that.
 func (c *comparison) newMender(ctx context.Context, turn uint64) (*sink, error) {
 	s := newSink(c.to, command.Author{Runner: c.pact.Runner, Part: uint64(len(c.families))}, turn>>nonceBits<<turnBits)
-	return s, c.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		_, err := c.to.ask(ctx, shard, true, s.author.Wipe(s.position, command.Databases, new(command.SlotSet), nil))
-		return err
-	})
+	_, err := s.stampShards(ctx)
+	return s, err
 }
 
 // mend copies the inexact keys anew, and makes them suspects. The follower may yet change one, as when it expires. So each is

@@ -318,6 +318,35 @@ func TestAFlushTakesOnlyItsOwnKeysAndOnlyOnce(t *testing.T) {
 	wantError(t, b.play(r, "restore b 0 x"), "slot 3300")
 }
 
+func TestOldKeysStayUntilANewCopyIsWhole(t *testing.T) {
+	b := newBench(t, 2)
+	r := b.start()
+	must(t, b.play(r, "set kept old", "set changed old", "set deleted old", "rpush list old"))
+	load := func(names ...string) error {
+		for _, name := range names {
+			must(t, r.load(t.Context(), &command.Entry{Kind: command.StringEntry, Name: []byte(name), Values: command.Words("new"), Total: 1}))
+		}
+		return r.flush(t.Context())
+	}
+
+	err := r.replace(t.Context(), r.slots, func() error { return errors.Join(load("changed", "passing"), errLink) })
+	wantError(t, err, errLink.Error())
+	b.want("get changed", "$3 new")
+	b.want("get kept", "$3 old")
+	b.want("llen list", ":1")
+
+	must(t, r.replace(t.Context(), r.slots, func() error {
+		must(t, load("kept"))
+		b.shards.Split(cluster.Hash([]byte("kept")))
+		return load("changed")
+	}))
+	b.want("get kept", "$3 new")
+	b.want("get changed", "$3 new")
+	for _, name := range []string{"deleted", "passing", "list"} {
+		b.want("exists "+name, ":0")
+	}
+}
+
 func TestWhatCannotBeFollowedIsNamed(t *testing.T) {
 	for line, want := range map[string]string{
 		"PFADD visitors 1": `["PFADD" "visitors"]`, "swapdb 0 1": "swapdb", "select 16": `["select" "16"]`, "function load x": "function",

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -132,10 +131,9 @@ func (r *replica) copyAnew(ctx context.Context, master *conn, history string, of
 		r.sink = s
 		err = r.feed(func(ctx context.Context) (Checkpoint, uint64, error) {
 			defer file.discard()
-			err := s.wipe(ctx, command.Databases, slotSet(r.part().Slots))
-			if err == nil {
-				err = s.loadSnapshot(ctx, io.NewSectionReader(file, 0, size), size, r.admit())
-			}
+			err := s.replace(ctx, slotSet(r.part().Slots), func() error {
+				return s.loadSnapshot(ctx, io.NewSectionReader(file, 0, size), size, r.admit())
+			})
 			return Checkpoint{Offset: offset, Position: s.position}, 0, err
 		})
 	}

@@ -1,7 +1,11 @@
 package follow
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sort"
+	"sync"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -110,11 +114,65 @@ func (s *sink) wipe(ctx context.Context, db command.DB, slots *command.SlotSet) 
 	}
 	s.position++
 	return s.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		for from := []byte(nil); ; {
-			v, err := s.to.ask(ctx, shard, true, s.author.Wipe(s.position, db, slots, from))
-			if from = v.Text; err != nil || len(from) == 0 {
-				return err
-			}
-		}
+		return s.wipeShard(ctx, shard, command.Wiped{DB: db, Slots: slots})
 	})
+}
+
+func (s *sink) wipeShard(ctx context.Context, shard cluster.HashRange, keys command.Wiped) error {
+	for from := []byte(nil); ; {
+		v, err := s.to.ask(ctx, shard, true, s.author.Wipe(s.position, keys, from))
+		from = v.Text
+		if err != nil || len(from) == 0 {
+			return err
+		}
+	}
+}
+
+// replace has load write a whole copy of some slots over their keys, and only then deletes the keys that the copy lacks.
+// So a copy that never ends takes no key away.
+func (s *sink) replace(ctx context.Context, slots *command.SlotSet, load func() error) error {
+	s.position++
+	before, err := s.stampShards(ctx)
+	if err != nil {
+		return err
+	}
+	if err := load(); err != nil {
+		return err
+	}
+	if err := s.flush(ctx); err != nil {
+		return err
+	}
+	s.position++
+	return s.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		return s.wipeShard(ctx, shard, command.Wiped{DB: command.Databases, Slots: slots, UpTo: before.at(shard.First)})
+	})
+}
+
+// shardStamps tile the hashes. A split leaves one valid for both halves, whose stamps go on from their parent's.
+type shardStamps []shardStamp
+
+type shardStamp struct {
+	first, stamp uint64
+}
+
+func (all shardStamps) at(hash uint64) uint64 {
+	after := sort.Search(len(all), func(i int) bool { return all[i].first > hash })
+	return all[after-1].stamp
+}
+
+// stampShards takes every shard to the sink's position, and returns the stamps of those writes.
+func (s *sink) stampShards(ctx context.Context) (all shardStamps, err error) {
+	var mu sync.Mutex
+	err = s.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		v, err := s.to.ask(ctx, shard, true, s.author.Stamp(s.position))
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, shardStamp{shard.First, uint64(v.Int)})
+		return nil
+	})
+	slices.SortFunc(all, func(a, b shardStamp) int { return cmp.Compare(a.first, b.first) })
+	return all, err
 }

@@ -49,7 +49,7 @@ func (t *tracker) newSink(position uint64) *sink {
 	return newSink(t.To, command.Author{Runner: t.runner, Part: uint64(t.index)}, position)
 }
 
-// forget must come before a part's keys are wiped, so that no later run resumes it.
+// forget must come before a part's keys are replaced, so that no later run resumes it.
 func (t *tracker) forget(ctx context.Context, history string) error {
 	t.update(func(p *Part) { p.Copied, p.History, t.lags[t.index] = false, history, lag{{at: time.Now()}} })
 	return t.save(ctx)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -107,10 +108,26 @@ func (a Author) Apply(changes []Change) Args {
 	return a.args("_follow", 0, b)
 }
 
-// Wipe is one step of a change that deletes the keys in some slots, of one database or with Databases of all.
-// It replies with where to go on from, or an empty string.
-func (a Author) Wipe(position uint64, db DB, slots *SlotSet, from []byte) Args {
-	return a.args("_wipe", position, []byte{byte(db)}, slots[:], from)
+// Stamp is a change that touches no key, and replies with its stamp. Every key that a later change writes gets a higher one.
+// No change with a lower position lands after it.
+func (a Author) Stamp(position uint64) Args { return a.args("_stamp", position) }
+
+// Wiped says which keys a wipe deletes.
+type Wiped struct {
+	// DB is one database, or Databases for all.
+	DB    DB
+	Slots *SlotSet
+	// UpTo, unless it is zero, spares the keys with a higher stamp.
+	UpTo uint64
+}
+
+// Wipe is one step of a change that deletes keys. It replies with where to go on from, or an empty string.
+func (a Author) Wipe(position uint64, keys Wiped, from []byte) Args {
+	args := a.args("_wipe", position, []byte{byte(keys.DB)}, keys.Slots[:], from)
+	if keys.UpTo != 0 {
+		args = append(args, codec.AppendUints(nil, keys.UpTo))
+	}
+	return args
 }
 
 // SlotSet is some of Redis Cluster's hash slots.
@@ -183,7 +200,7 @@ func lapsedUntil(x *request) cluster.Millis {
 
 // passesDoor reports whether a shut shard takes a write. These change no key, or finish what began before it was shut.
 func (s *Spec) passesDoor() bool {
-	return slices.Contains([]string{"_pact", "_cutover", "_plan", "_follow", "_wipe", "_apply", "_load", "_listen", "_notify", "_events", "_refilled"}, s.Name)
+	return slices.Contains([]string{"_pact", "_cutover", "_plan", "_follow", "_stamp", "_wipe", "_apply", "_load", "_listen", "_notify", "_events", "_refilled"}, s.Name)
 }
 
 // runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
@@ -366,7 +383,13 @@ func (f follower) change(db DB, words Args) error {
 	return nil
 }
 
-// wipeStep is "_wipe author db slots from".
+// tellStamp is "_stamp author".
+func tellStamp(x *request, reached *uint64, position uint64, _ Args) error {
+	*reached = max(*reached, position)
+	return x.integer(int64(x.Stamp))
+}
+
+// wipeStep is "_wipe author db slots from [upTo]".
 func wipeStep(x *request, reached *uint64, position uint64, args Args) error {
 	if len(args[0]) != 1 || len(args[1]) != len(SlotSet{}) {
 		return errMalformed
@@ -374,8 +397,13 @@ func wipeStep(x *request, reached *uint64, position uint64, args Args) error {
 		return x.bulk(nil)
 	}
 	db, slots := DB(args[0][0]), (*SlotSet)(args[1])
+	upTo := uint64(math.MaxUint64)
+	if len(args) > 3 {
+		r := codec.NewReader(args[3])
+		upTo = r.Uint()
+	}
 	next, err := removeSome(x, args[2], func(h *head) bool {
-		return h.class == keyRows && (db == Databases || db == h.db) && slots.Has(RedisSlot(h.name))
+		return h.class == keyRows && h.stored.stamp <= upTo && (db == Databases || db == h.db) && slots.Has(RedisSlot(h.name))
 	})
 	if *reached = position - 1; next == nil { // no request that was given up may land between two steps
 		*reached = position

@@ -38,7 +38,7 @@ func TestOnlyACommitAppliesRowsAndOnlyAnOperatorFollows(t *testing.T) {
 	model, _ := s.Rows.Get(command.KeyRow(0, []byte("model")))
 	s.expect("-ERR", "_apply", string(stagedPut(command.KeyRow(0, []byte("k")), model.Value)))
 	s.expect("0", "exists", "k")
-	for _, args := range []command.Args{command.Author{}.SavePlan(nil), command.Author{}.Apply(nil), command.Author{}.Wipe(1, 0, new(command.SlotSet), nil)} {
+	for _, args := range []command.Args{command.Author{}.SavePlan(nil), command.Author{}.Apply(nil), command.Author{}.Stamp(1), command.Author{}.Wipe(1, command.Wiped{Slots: new(command.SlotSet)}, nil)} {
 		if reply := s.Evaluate(s.now, true, command.Body(args)); !strings.Contains(string(reply), "only an operator") {
 			t.Errorf("%s got %q", args[0], reply)
 		}
