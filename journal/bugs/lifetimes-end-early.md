@@ -1,4 +1,4 @@
-# Two machines can move a cell's time on, and end lifetimes early (open in part)
+# Two machines can move a cell's time on, and end lifetimes early
 
 **Found by** a model-made reading of [running time](../running-time.md).
 
@@ -22,3 +22,25 @@ Seed 17995126323524 at `397fcde5` ended a lifetime of 2.3 s within 0.8 s, after 
 That looks like the same case. It was not traced further, and the majority's wide census may make it last longer than before.
 
 **Test.** `TestTwoFastCountersEndNoLifetimeEarly` and its plant, and `TestTheLastMachinesToStartDoNotMoveTheTimeOn`. `TestOpenBugAMajorityThatStartsLastMovesTheTimeOn` shows what is left.
+
+## The rest: a node waits for the logs that could move its time
+
+The row was proposed as a term, since Valkey also ends a lifetime early when a slow clock is mended. A model-made test refused that: this fault needs no wrong clock, and Valkey is right under it.
+
+| Option | Verdict |
+|---|---|
+| Count the downtime by the wall clocks, if most agree | It breaks a promise that stands. After a reboot on clocks that are all two hours fast, every cart would be gone |
+| Have the late machines go back to the early ones' time | Their shards' logs are ahead, so their time would stand still for the difference |
+| Begin lifetimes by the later of the running time and the wall clock, until most are heard | Never early, but a lock of a second could last as long as the downtime |
+| An offset that each shard logs | A third scale of time, for a case that needs a reboot of everything with no time daemon |
+| **Take no time until most of the cell, and each cell that shares its shards, is heard** | Chosen |
+
+The last was turned down above, because it would stop a cell that has really lost the rest. But voters that lost power already wait for just those machines, so it adds a wait only after an orderly stop.
+It ends by itself, too: elections and moves need no time, so dead machines are emptied and given up, and then no longer count. It applies only while no machine that answers knows its downtime, so one time daemon ends it.
+
+Any two majorities meet, so the latest log in one is no earlier than the time that another has surely reached. A late minority is set back, as before.
+
+**A wrong first form** let a node without a log of its own skip the wait. In the story, on-demand machines that held nothing took the early time, and two of those were enough for all the rest.
+
+**Test.** `TestMachinesThatStartLastEndNoLifetimeEarly` replaces the test of the clock alone, which could not show a rule of the node. Before the change, a cell that started first leapt by 39 s when the other came.
+Within one cell the same story had the opposite fault: the late majority was set back, and a new lifetime of 10 s outlasted its end.

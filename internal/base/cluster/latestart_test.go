@@ -28,14 +28,6 @@ func TestTheLastMachinesToStartDoNotMoveTheTimeOn(t *testing.T) {
 	}
 }
 
-func TestOpenBugAMajorityThatStartsLastMovesTheTimeOn(t *testing.T) {
-	w := newWatch()
-	late := Answer{Reading: Reading{Time: trueTime + 60_000, Sure: true}, Asked: w.now.Mono, Heard: w.now.Mono}
-	if w.Reckon(w.now, []Answer{late, late, late}, 5, 5, false); w.Time() > trueTime+clockSlack {
-		t.Skip("expected to fail: lifetimes that have begun meanwhile lose a minute (journal/bugs/lifetimes-end-early.md)")
-	}
-}
-
 func TestOfTwoHalvesTheLaterGoesBack(t *testing.T) {
 	for ahead, want := range map[Millis]Millis{500: 0, -500: -500} {
 		w := newWatch()

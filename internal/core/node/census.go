@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	// Each ping has censusCost to itself, since late frames or a lost majority can last. An unsure node is ten times as quick.
 	censusCost = 100 * time.Millisecond
 )
+
+var errUnknownDowntime = errors.New("the machine has rebooted with no time daemon, and cannot tell the time until it hears most of its cell, " +
+	"and each cell that shares its shards: start those machines, or run `recover`")
 
 // census gathers peers' readings for the clock.
 type census struct {
@@ -49,6 +53,8 @@ type census struct {
 	differing cluster.NodeID
 	// started means that the clock has been sure.
 	started bool
+	// heardCells have answered since the start. Those that were away had been given up before it.
+	heardCells, away []cluster.CellID
 	// anchor is the one that is being stored.
 	anchor *cluster.Anchor
 	// servedUntil is when the planner's word lapses that every shard of the cell serves.
@@ -208,6 +214,9 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	if !c.clock.Current(&answer) || (!foreign && (p == nil || p.Fenced)) {
 		return
 	}
+	if !slices.Contains(c.heardCells, pong.Cell) {
+		c.heardCells = append(c.heardCells, pong.Cell)
+	}
 	scale := c.cells.scales.Of(pong.Cell)
 	if scale.Loose && answer.Sure && c.clock.Sure() {
 		ahead, blur := c.clock.Distance(c.now, &answer)
@@ -232,6 +241,29 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	}
 }
 
+// awaitsLaterLogs reports whether the node must hear more machines before it takes a time. After a reboot with no time daemon,
+// nodes go on from the latest time in their logs. Machines that ran for longer would move that on when they came, and end new
+// lifetimes early. Only most of the cell can do so, or a cell that it shares shards with.
+func (c *census) awaitsLaterLogs() bool {
+	own := c.clock.Reading()
+	heard, logged, counted := 1, own.Time != 0, own.Count != 0
+	for _, a := range c.answers {
+		logged = logged || a.Time != 0
+		counted = counted || a.Count != 0
+		if !a.Abroad {
+			heard++
+		}
+	}
+	if counted || !logged {
+		return false
+	}
+	unheard := func(row cluster.CellSummary) bool {
+		excused := row.Vacant || slices.Contains(c.away, row.Cell)
+		return c.mayGuide(row.Cell) && !excused && !slices.Contains(c.heardCells, row.Cell)
+	}
+	return heard < c.roster.Majority() || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
+}
+
 func (c *census) reckon() {
 	if !c.fresh || len(c.answers) < min(c.asked, 2) || (c.asked == 0 && len(c.answers) < min(c.abroad, 2)) {
 		return
@@ -241,6 +273,10 @@ func (c *census) reckon() {
 		if c.fresh = false; !c.wide {
 			c.due = c.now.Mono
 		}
+		return
+	}
+	if c.awaitsLaterLogs() {
+		c.fresh = false
 		return
 	}
 	machines := max(c.roster.Clocks(c.allShardsServe())+len(c.cells.strangers()), cluster.ReplicationFactor)

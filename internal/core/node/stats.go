@@ -43,6 +43,9 @@ func (n *Node) Stats() Stats {
 	if s.Unready = n.readiness.unready(&s.Self, n.host != nil, s.Trouble); n.host == nil {
 		return s
 	}
+	if s.Trouble == nil && n.census.awaitsLaterLogs() {
+		s.Trouble = errUnknownDowntime
+	}
 	s.Format, s.Planning = n.Format(), n.planning.planner != nil
 	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
 	s.Memory, s.Lag = n.host.Usage(), n.slowness.Lag()

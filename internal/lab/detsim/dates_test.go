@@ -19,7 +19,7 @@ func (w *world) watchDates(seed uint64, lateBy time.Duration) {
 		if w.machineAt(from) == nil || w.machineAt(to) == nil {
 			return false
 		}
-		if off := f.Header.Wall.Sub(epoch.Add(w.now)); f.Header.Wall != 0 && !f.Header.Unsure && off.Abs() > rounding {
+		if off := f.Wall.Sub(epoch.Add(w.now)); f.Wall != 0 && !f.Unsure && off.Abs() > rounding {
 			fail("a node is sure of a wrong time", "%s is off by %v at %v", from.name, off, w.now)
 		}
 		for _, c := range f.Control {
@@ -73,4 +73,68 @@ func TestLateFramesMoveNoDateWhileClocksAreRight(t *testing.T) {
 			})
 		})
 	}
+}
+
+// forbidLeaps fails the run if a node that is sure of the time moves it on, which would end the lifetimes that it has begun.
+func (w *world) forbidLeaps() {
+	trailed := map[*process]time.Duration{}
+	w.ensnare(func(from, _ *host, f *wire.Frame) bool {
+		if w.machineAt(from) == nil || f.Wall == 0 || f.Unsure {
+			return false
+		}
+		trails := epoch.Add(w.now).Sub(f.Wall)
+		if before, sure := trailed[from.process]; sure && before-trails > 2*maxSkew {
+			fail("a node's time leaps", "%s gains %v", from.name, before-trails)
+		}
+		trailed[from.process] = trails
+		return false
+	})
+}
+
+// No machine has a time daemon. Some stop a minute before the others, and start before them.
+func (s *stage) rebootFirstThoseThatStoppedFirst(t *testing.T, first []*machine) {
+	all := s.running()
+	for _, m := range all {
+		m.unsynchronized = true
+	}
+	for _, m := range first {
+		s.crash(m)
+	}
+	s.pass(time.Minute)
+	for _, m := range s.running() {
+		s.crash(m)
+	}
+
+	s.pass(time.Second)
+	s.forbidLeaps()
+	for _, some := range [][]*machine{first, all} {
+		for _, m := range some {
+			if !m.up() {
+				s.boot(m)
+			}
+		}
+		s.pass(20 * time.Second)
+	}
+	s.lastsItsTime(t, 300*time.Millisecond, s.pass)
+}
+
+func TestMachinesThatStartLastEndNoLifetimeEarly(t *testing.T) {
+	t.Run("most of the cell", func(t *testing.T) {
+		t.Parallel()
+		inFleet(t, 1, 12, 1, 8, func(w *world) {
+			w.setup.profile = scripted
+			w.foundAndSettle()
+			w.startTraffic()
+			s := &stage{world: w, near: w.gateways[0]}
+			s.rebootFirstThoseThatStoppedFirst(t, w.running()[:4])
+		})
+	})
+	t.Run("another cell", func(t *testing.T) {
+		inGrowingFleet(t, 0, scripted, func(s *stage) {
+			s.addCell(0)
+			s.await(time.Minute, s.straddling)
+			s.awaitHomes()
+			s.rebootFirstThoseThatStoppedFirst(t, s.inCell(0))
+		})
+	})
 }
