@@ -107,6 +107,7 @@ func TestEachRecoveryHasACopyReadOnceAndWaitsForItsMend(t *testing.T) {
 			}
 		}
 		d.verified[recovery]()
+		d.inspected(d) // which finds the lost hashes
 		for try := range 2 {
 			if !pending() {
 				t.Fatalf("recovery %d does not wait for try %d at a mend", recovery, try)

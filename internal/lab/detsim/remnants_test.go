@@ -78,11 +78,12 @@ func (c *cradle) recoverBesideABadBlock(half cluster.ShardID, row int, story fun
 		if len(c.shards()) > 1 && c.spec.Hashes(child, 1).Has(hash) {
 			owner = child
 		}
-		if !slices.ContainsFunc(named, func(r cluster.HashRange) bool { return r.Has(hash) }) {
+		switch {
+		case !slices.ContainsFunc(named, func(r cluster.HashRange) bool { return r.Has(hash) }):
 			c.expect("a recovery loses a key that it has not named", owner, "RPUSH "+key+" x", ":3")
-		} else if touched.Has(hash) {
+		case touched.Has(hash):
 			c.expect("a recovery keeps part of a key", owner, "RPUSH "+key+" x", ":1")
-		} else {
+		default:
 			fail("a recovery gives up a key that its survivor could read", "%s", key)
 		}
 	}
