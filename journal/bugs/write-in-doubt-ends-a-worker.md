@@ -22,7 +22,7 @@ The others keep `UNKNOWN`. RQ and node-redis fail at a close too, and a driver t
 The second option above fails only because a replica's view is its own. So the view became a row: each shard has a *horizon*, the sweep removes no token beyond it, and a request from before it that finds no record is refused.
 [The manual](../../docs/replication.md#request-tokens) has the argument. The gateway now tries for as long as its client waits, and Celery's special close is gone.
 
-The same rule closes a lead from a model-made reading: a gateway whose virtual machine is suspended, with its clocks, repeated a write whose token had expired. The plant "a shard that takes a swept token for new" is that bug, and counts to 2.
+The same rule closes a lead from a model-made reading: a gateway whose virtual machine is suspended, with its clocks, repeated a write whose token had expired. In the simulation of release 0.9, an `INCR` then counted 2, and a watched transaction that had applied answered nil.
 
 | Option | Verdict |
 |---|---|
@@ -38,4 +38,4 @@ The same rule closes a lead from a model-made reading: a gateway whose virtual m
 **What is left.** The write gets `UNKNOWN` if the shard of its first key serves for three minutes while the outcome stays unknown: the gateway is cut off or suspended, or has stood still for 45 s, or another shard of the transaction is away.
 Below format 8 the limit is still a minute, and Celery's worker then gets the error in place of a close.
 
-**Test.** `TestAWriteInDoubtOutlastsALongStall`, `TestAWriteWhoseTokenWasSweptIsNotRepeated` and `TestHiddenTokensAreSwept`, with four plants.
+**Test.** `TestAWriteInDoubtOutlastsALongStall`, `TestAWriteWhoseTokenWasSweptIsNotRepeated` and `TestHiddenTokensAreSwept`, with five plants. The first two fail on 0.9. `patient_writes_outlast_a_long_stall.py` plays it on real processes.

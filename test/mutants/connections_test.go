@@ -50,6 +50,7 @@ func TestWorkerMutants(t *testing.T) {
 		"an expired token that does not count":   {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.record = h.stored", ""}},
 		"a horizon that leaps over an outage": {longStall, "UNKNOWN",
 			edit{"redis/command/horizon.go", "z.movedAt.Add(-HiddenTokenLife)", "x.Now.Add(-HiddenTokenLife)"}},
+		"a half that inherits no horizon":                {swept, "before splits got", edit{"redis/command/divide.go", ", horizonName)", ")"}},
 		"a shard that takes a swept token for new":       {swept, "the count is $2", edit{"redis/command/horizon.go", "return h, admitToken(x, &h)", "return h, nil"}},
 		"a transaction that takes a swept token for new": {swept, "the count is $2", edit{"redis/command/fetch.go", "err = admitToken(x, &h)", ""}},
 	} {

@@ -92,6 +92,12 @@ func TestAWriteWhoseTokenWasSweptIsNotRepeated(t *testing.T) {
 	for write := range doubts {
 		for name, away := range map[string]func(*world){
 			"cut off": func(w *world) { w.sweepFor(10 * time.Minute) },
+			"cut off before splits": func(w *world) {
+				w.sweepFor(10 * time.Minute)
+				for range 4 {
+					w.Split(cluster.Hash([]byte("rq:n")))
+				}
+			},
 			"suspended": func(w *world) {
 				for range 10 {
 					w.sweep()

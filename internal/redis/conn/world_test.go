@@ -165,7 +165,7 @@ func (w *world) try(f *flight) {
 	fenced := slices.ContainsFunc(w.calls, func(g *flight) bool {
 		return g.givenUp && w.Map().ShardOf(g.Hashes().First) == w.Map().ShardOf(f.Hashes().First) && g.number < f.number
 	})
-	switch serves := w.Mono() >= w.awayUntil[w.Map().ShardOf(f.Hashes().First)]; {
+	switch serves := w.Mono() >= w.awayUntil[w.Map().ShardOf(f.Hashes().First)%shards]; {
 	case f.applied || !slices.Contains(w.calls, f):
 	case f.Patience == router.Exempt && (serves || !w.losesSteps), serves && !fenced:
 		w.apply(f, nil)
