@@ -27,3 +27,16 @@ A bug that needs a window of a millisecond still comes and goes with a change. I
 
 - [Two leads in one cell](bugs/two-leads-in-one-cell.md), which seed 1 had hidden.
 - `TestAnOperationSendsFewBytesBetweenZones` had 1,506 bytes against its limit of 1,500. [It now takes three fleets](changed-tests/random-streams.md).
+
+## Plants that were caught by luck
+
+Four of about 390 planted bugs were missed under the new deal. `-timing 1` then missed no other.
+
+| Plant | It had needed | Now |
+|---|---|---|
+| No wait for the fifth voter | One of three seeds to pick the long absence | A story with that absence |
+| A spare copy waits for the parking | A seed that made no second copy | The pool's second machine comes after the first copy |
+| A survivor is forgotten once it is dropped | Not traced | Another test, which caught it in six deals of six |
+| Only the atlas tells that a source may be of another cell | A shard that the other cell's planner did not hold | The test requires every shard to be fetched within 3 s |
+
+Plants that are left to random seeds were caught after up to 272 seeds in one deal, and 351 in the other. With a limit of 1,000, such a plant would be missed about once in fifty deals. The limit is now 3,000, which costs nothing in any other run.

@@ -17,3 +17,5 @@ It no longer demands that one shard's parking be put off at the price of a copy 
 The other way was to teach the planner that trade. It would delete data in a wave to gain service for 90 s, and data outranks service.
 
 `TestTheBound` has the new cases. The planted bugs that the bound must find, among them "spare copies keep their room", are still found.
+
+**Second reading, by a model that did not write it.** The first version also asked less for last copies than the guarantees promise. With the rule that depends on the goal it is as strict as before, except where the judge of custody forbids the deletion.

@@ -21,8 +21,8 @@ var plant = flag.Bool("plant", false, "build and run each mutant")
 var timing = flag.String("timing", "0", "give the simulation another deal of its delays, to see whether a mutant is caught by luck")
 
 const (
-	// maxSeeds is how many seeds a mutant may survive.
-	maxSeeds = "1000"
+	// maxSeeds is how many seeds a mutant may survive. The rarest is caught by about one in 250, and a sweep ends at its catch.
+	maxSeeds = "3000"
 	// processors is how many each mutant runs on. More would play seeds that are not needed.
 	processors = "3"
 )
