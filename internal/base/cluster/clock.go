@@ -333,14 +333,18 @@ func (c *Clock) Match(lead Millis) {
 	}
 }
 
+func middle(times []Millis) Millis { return slices.Sorted(slices.Values(times))[len(times)/2] }
+
 // reckonDate keeps the date to the wall clocks. Leads are the peers'.
 func (c *Clock) reckonDate(now Now, answers []Answer, leads []Millis, cell int) (disputed bool) {
 	var walls spans // each less our running time
 	walls.add(c.wall-c.time, 0)
+	apart := []Millis{c.wall - c.time} // each less its own machine's
 	for i := range answers {
 		if a := &answers[i]; a.Wall != 0 {
 			age, width := a.bounds(now)
 			walls.add(a.Wall+age-c.time, width)
+			apart = append(apart, a.Wall-a.Time)
 		}
 	}
 	holds := func(reached, notPassed Millis) bool {
@@ -348,7 +352,12 @@ func (c *Clock) reckonDate(now Now, answers []Answer, leads []Millis, cell int) 
 	}
 	if majority := cell/2 + 1; len(walls.lows) >= majority {
 		c.dated = true
-		if reached, notPassed := walls.agreed(majority); !holds(reached, notPassed) {
+		// Several leads may suit the wall clocks. So a node takes the middle one of its cell's, if steering can make up for the rest.
+		// That is judged by each machine's own two clocks, which look the same to every node.
+		reached, notPassed := walls.agreed(majority)
+		if common := middle(append(leads, c.lead)); within(common, middle(apart), 2*clockSlack) {
+			c.lead = common
+		} else if !holds(reached, notPassed) {
 			c.lead = min(max(c.lead, reached), notPassed)
 		}
 	}

@@ -32,13 +32,8 @@ func (w *world) wantDates(t *testing.T, ahead time.Duration) {
 			t.Errorf("the date of %s is off by %v", m.name, off)
 		}
 	}
-	all := slices.Sorted(maps.Keys(leads))
-	if apart := all[len(all)-1] - all[0]; apart > 50 && apart <= 100 {
-		t.Cleanup(func() {
-			t.Skipf("expected to fail: the nodes' leads stay at %v (journal/bugs/two-leads-in-one-cell.md)", all)
-		})
-	} else if apart > 0 {
-		t.Fatalf("the nodes would give back different dates: their leads are %v", all)
+	if len(leads) > 1 {
+		t.Fatalf("the nodes would give back different dates: their leads are %v", slices.Sorted(maps.Keys(leads)))
 	}
 }
 

@@ -138,3 +138,21 @@ func TestMachinesThatStartLastEndNoLifetimeEarly(t *testing.T) {
 		})
 	})
 }
+
+// Each node measures a step against its own time, so the leads that they first take differ.
+func TestACellAgreesOnItsLeadAfterAStep(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, seed, 6, 1, 1, func(w *world) {
+				w.setup.clients, w.setup.keys = 0, 0
+				w.foundAndSettle()
+				for _, step := range []time.Duration{3 * time.Second, 60 * time.Millisecond, -time.Minute, -110 * time.Millisecond, 0} {
+					w.setEveryClock(step)
+					w.pass(30 * time.Second)
+					w.wantDates(t, step)
+				}
+			})
+		})
+	}
+}
