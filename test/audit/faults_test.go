@@ -104,7 +104,7 @@ func replaceDir(t *testing.T, dir, image string) {
 // revertDir puts an image back as a volume that is reverted in place would, so that its node cannot tell.
 func revertDir(t *testing.T, dir, image string) {
 	const script = `set -e; cd "$2"; cat replicas/MANIFEST >pinned; mv pinned replicas/MANIFEST
-		find "$1/replicas" -mindepth 1 -delete; mv replicas/* "$1/replicas"; rm -r "$2"`
+		find "$1/replicas" -mindepth 1 ! -type l -delete; rm replicas/SEAL.link; mv replicas/* "$1/replicas"; rm -r "$2"`
 	_, err := run("sh", "-c", script, "sh", dir, image)
 	must(t, err)
 }

@@ -28,8 +28,6 @@ type Ping struct {
 	Lead cluster.Millis `cbor:"21,keyasint,omitempty"`
 	// Knows, from a node of another cell, names its version of the receiver's record. If that is old, Machines answers it too.
 	Knows uint64 `cbor:"30,keyasint,omitempty"`
-	// Admitted goes with ReplyTo, so that the receiver can tell whether the sender has a former self.
-	Admitted []AdmittedReplica `cbor:"31,keyasint,omitempty"`
 }
 
 // Pong answers a Ping.

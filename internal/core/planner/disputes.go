@@ -1,80 +1,105 @@
 package planner
 
 import (
-	"slices"
-	"time"
+	"math"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Two histories may have parted under a release that listed no revivals, or more revivals ago than they keep.
-// Nothing then proves which is the former self. Both are halted and kept, until an operator stops the machines of one.
+// Disks that were reverted in place may have revived a shard that lives on elsewhere: see cluster.History. Both histories may
+// have saved writes. So a planner that hears of both halts the shard and keeps every copy, until an operator stops the machines of one.
 
-// dispute is between a configuration that a leader has reported, and the one that the planner has of the same hashes.
-type dispute struct {
-	reported, known cluster.ShardID
-	config          cluster.Config
+// historyOf returns what a planner knows of a shard, in whichever cell.
+func historyOf(p *Planner, id cluster.ShardID) cluster.History {
+	if s := p.shard(id); s != nil {
+		return s.config.History()
+	}
+	return p.lodgers[id].history
 }
 
-// disputes are a planner's.
-type disputes struct {
-	open []dispute
-	// until is when the last halt for one lapses, or zero, and renewAt when they are next renewed.
-	until, renewAt time.Duration
-}
-
-// disputedBy returns the shard, or its ancestor that has not split, if what is known of that disputes a history.
+// disputedBy returns the shard, or its ancestor that has yet to split it off, if what is known of that has parted from a history.
 func disputedBy(p *Planner, id cluster.ShardID, h cluster.History) (cluster.ShardID, bool) {
-	for kin, known := range lineOf(p, id) {
-		if h.Disputes(known) {
-			return kin, true
+	for splitAt := cluster.Depth(math.MaxUint8); ; id = p.spec.Parent(id) {
+		known := historyOf(p, id)
+		if known.Depth < splitAt && h.Parted(known) {
+			return id, true
+		}
+		splitAt = p.spec.BornAt(id)
+		if splitAt == 0 {
+			return 0, false
 		}
 	}
-	return 0, false
 }
 
-// contest reports whether a leader's report is disputed.
+// contest reports whether a leader's report is disputed. Another cell hears of it only if this one has the shard, and claims it.
+//
+// The leader is asked to repeat its report, which renews the halt while the known history is reported too.
+// If that is not, the halt lapses, and a new planner goes by whoever is left.
 func contest(p *Planner, from *machine, r *wire.ShardReport) bool {
 	known, disputed := disputedBy(p, r.Shard, r.Config.History())
-	if s := p.shard(r.Shard); !disputed && s != nil && p.now < min(s.formerUntil, p.Court.disputes.until) && s.known() && apart(p, s, r) {
-		known, disputed = r.Shard, true
-	} else if !disputed && servesBeside(p, from, r) {
-		noteDouble(p, from, r)
-		return true
+	s := p.shard(known)
+	if !disputed || s == nil {
+		return false
 	}
-	// Another cell hears of it only if this one has the shard, and claims it.
-	disputed = disputed && p.shard(known) != nil
-	if disputed {
-		openDispute(p, r, known)
-	} else if p.spec.CanSplit(r.Shard, r.Config.Depth) {
-		contestUnborn(p, r, p.shard(p.spec.Child(r.Shard, r.Config.Depth)))
+	from.contested = true
+	p.noteKeeper(s, from)
+	if p.disputedUntil == 0 || (s.leader != from && p.vouched(s)) {
+		haltKin(p, known)
 	}
-	return disputed
+	return true
 }
 
-// contestUnborn is for a child that was reported before the parent, which has yet to split it off.
-func contestUnborn(p *Planner, parent *wire.ShardReport, child *shard) {
-	if child == nil || child.term == 0 { // until its leader reports, it only has its parent's last version
-		return
+// contestStray reports whether a stray is disputed. Its machine is nil if it is in another cell.
+// One that has passed a revival by may be all that is left of the true shard, so it halts the shard for as long as it is reported.
+func contestStray(p *Planner, on *machine, stray wire.Stray) bool {
+	if stray.History == nil {
+		return false
 	}
-	if r, strays := child.config.History().StraysFrom(parent.Config.History()); strays {
-		p.Court.accuse(r, parent.Shard)
-	} else if child.config.History().Disputes(parent.Config.History()) {
-		openDispute(p, parent, child.id)
+	known, disputed := disputedBy(p, stray.Shard, *stray.History)
+	s := p.shard(known)
+	if !disputed || s == nil {
+		return false
 	}
+	if on != nil {
+		p.noteKeeper(s, on)
+	}
+	if s.config.History().StraysFrom(*stray.History) {
+		haltKin(p, known)
+	}
+	return true
 }
 
-func openDispute(p *Planner, r *wire.ShardReport, known cluster.ShardID) {
-	d := &p.Court.disputes
-	d.open = append(slices.DeleteFunc(d.open, func(other dispute) bool { return other.reported == r.Shard }), dispute{r.Shard, known, r.Config})
-	haltKin(p, known)
+// contestClaim reports whether another cell's claim to a shard is disputed by this cell, or by a third.
+// Both are halted if both serve. A planner may repeat any other claim long after the machines of that history were stopped.
+func (n *neighbours) contestClaim(cell cluster.CellID, held wire.Holding, h cluster.History, ruling *wire.Ruling) bool {
+	p := n.p
+	known, disputed := disputedBy(p, held.Shard, h)
+	s, other := p.shard(known), p.lodgers[known]
+	if s != nil {
+		other = lodger{Holding: n.holding(s), cell: p.cell}
+	}
+	if !disputed || other.cell == cell {
+		return false
+	}
+	if s != nil && p.disputedUntil == 0 { // as in contest
+		haltKin(p, known)
+	}
+	if held.Serves && other.Serves && (s != nil || n.heard(other.cell)) {
+		ruling.Forked = append(ruling.Forked, held.Shard)
+		if s != nil {
+			haltKin(p, known)
+		} else {
+			n.rule(other.cell, &wire.Ruling{Forked: []cluster.ShardID{known}})
+		}
+	}
+	return true
 }
 
 // haltKin halts a shard, and whatever has been split from it.
 func haltKin(p *Planner, id cluster.ShardID) {
 	hashes := p.spec.Hashes(id, p.spec.BornAt(id))
-	p.Court.disputes.until, p.anyRival = p.now+tidingsFor, true
+	p.disputedUntil, p.anyRival = p.now+tidingsFor, true
 	for _, s := range p.shards {
 		if p.spec.Root(s.id) == p.spec.Root(id) && hashes.Has(p.spec.Hashes(s.id, p.spec.BornAt(s.id)).First) {
 			s.formerUntil = p.now + tidingsFor
@@ -82,16 +107,5 @@ func haltKin(p *Planner, id cluster.ShardID) {
 	}
 }
 
-// DisputeEnded renews the halts while both sides have a majority. It reports whether the last has lapsed, so that what the planner knows may have been given up.
-func DisputeEnded(p *Planner) bool {
-	d := &p.Court.disputes
-	if d.until != 0 && p.now >= d.renewAt {
-		d.renewAt = p.now + tidingsEvery
-		for _, open := range d.open {
-			if s := p.shard(open.known); p.fleet.lives(&open.config) && s != nil && p.fleet.lives(&s.config) {
-				haltKin(p, open.known)
-			}
-		}
-	}
-	return d.until != 0 && p.now >= d.until
-}
+// DisputeEnded reports whether the last halt has lapsed. What the planner knows may then be of the history that was given up.
+func DisputeEnded(p *Planner) bool { return p.disputedUntil != 0 && p.now >= p.disputedUntil }

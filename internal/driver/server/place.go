@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"strings"
 	"time"
@@ -15,41 +14,38 @@ import (
 
 // A snapshot of a volume has the same files, with the same times of birth. Only these facts tell it from its original.
 
-const (
-	instanceFact = "instance"
-	// askInstanceFor is how long a start asks again for an instance id that the last start was told. Without it the disk counts as a copy.
-	askInstanceFor = 30 * time.Second
-)
+const instanceFact = "instance"
 
 // place returns the facts of the data's volume and machine, given those of the last start.
-func (s *Server) place(last store.Place) store.Place {
-	place := store.Place{
-		instanceFact: s.instance(last[instanceFact] != ""),
+func (s *Server) place(ctx context.Context, last store.Place) (store.Place, error) {
+	instance, err := s.instance(ctx, last[instanceFact] != "")
+	return store.Place{
+		instanceFact: instance,
 		"volume":     volumeSerial(s.config.Dir),
 		"machine":    readFact("/sys/class/dmi/id/product_uuid"), // only root may read it
-	}
-	maps.DeleteFunc(place, func(_, fact string) bool { return fact == "" })
-	return place
+	}, err
 }
 
-// instance returns the cloud's id of this machine, or "".
-func (s *Server) instance(expected bool) string {
+// instance returns the cloud's id of this machine, or "". If the last start was told one, it waits for the
+// answer: a silent service must neither pass a copy for its original, nor make copies of all disks after a power loss.
+func (s *Server) instance(ctx context.Context, expected bool) (string, error) {
 	if s.config.Instance == nil {
-		return ""
+		return "", nil
 	}
-	// It is not the node's context, since a stop meanwhile must not make the disk a copy.
-	ctx, cancel := context.WithTimeout(context.Background(), askInstanceFor)
-	defer cancel()
 	for {
 		id, err := s.config.Instance(ctx)
 		if err == nil {
-			return id
+			return id, nil
 		}
-		s.config.Log.Warn("cannot read the instance id, which tells this disk from its copies", "error", err)
-		if !expected || ctx.Err() != nil {
-			return ""
+		s.config.Log.Warn("cannot read the instance id, which tells this disk from its copies", "waiting", expected, "error", err)
+		if !expected {
+			return "", nil
 		}
-		time.Sleep(time.Second)
+		select {
+		case <-ctx.Done():
+			return "", ctx.Err()
+		case <-time.After(time.Second):
+		}
 	}
 }
 

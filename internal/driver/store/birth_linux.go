@@ -1,17 +1,17 @@
 package store
 
 import (
-	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// birthOf returns what a file keeps for life, and no copy of it has: its time of birth, or its inode where the file system keeps no such time.
-func birthOf(path string) string {
+// bornAt returns the time of birth of a file or a link, or zero where the file system keeps none.
+func bornAt(path string) time.Time {
 	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat)
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &stat)
 	if err != nil || stat.Mask&unix.STATX_BTIME == 0 || stat.Btime.Sec == 0 {
-		return inodeAt(path)
+		return time.Time{}
 	}
-	return fmt.Sprintf("born %d.%09d", stat.Btime.Sec, stat.Btime.Nsec)
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
 }

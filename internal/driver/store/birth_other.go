@@ -2,4 +2,6 @@
 
 package store
 
-func birthOf(path string) string { return inodeAt(path) }
+import "time"
+
+func bornAt(string) time.Time { return time.Time{} }

@@ -204,7 +204,7 @@ func (s *Store) openCatalog() error {
 	if err := s.deleteStrays(files); err != nil {
 		return fmt.Errorf("delete unfinished tables: %w", err)
 	}
-	if s.seal, err = s.settleSeal(&c.manifest); err != nil {
+	if s.seal, err = s.settleSeal(&c.manifest, whole.Identity); err != nil {
 		return err
 	}
 	c.manifest.sealed = true

@@ -3,6 +3,7 @@ package store
 import (
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func sealAt(t *testing.T, path string, place Place) cluster.Seal {
 	dir, err := Lock(vfs.Default, path)
 	must(t, err)
 	defer dir.Close()
-	s, contents, err := dir.Open(Options{Post: func(func()) {}, Place: func(Place) Place { return place }, Log: slog.New(slog.DiscardHandler)})
+	s, contents, err := dir.Open(Options{Post: func(func()) {}, Place: func(Place) (Place, error) { return place, nil }, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	s.Close()
 	time.Sleep(20 * time.Millisecond) // times of birth go by the kernel's tick
@@ -52,6 +53,11 @@ func TestOnlyACopyGetsAnotherSeal(t *testing.T) {
 		"another machine":       {same, Place{"instance": "i-2"}, true},
 		"a fact that is hidden": {same, nil, true},
 		"a replaced manifest":   {rewrite(manifestName, true), here, true},
+		"files copied over their originals": {func(t *testing.T, path string) string {
+			must(t, exec.Command("cp", "-a", path, path+"2").Run())
+			must(t, exec.Command("cp", "-a", path+"2/.", path).Run())
+			return path
+		}, here, true},
 		"a renamed directory": {func(t *testing.T, path string) string {
 			must(t, os.Rename(path, path+"2"))
 			return path + "2"
@@ -88,5 +94,29 @@ func TestOnlyACopyGetsAnotherSeal(t *testing.T) {
 				t.Errorf("a restart turns the seal %d into %d", seal, again)
 			}
 		})
+	}
+}
+
+func TestADirectoryOfAnEarlierReleaseIsACopyIfItWasBornAfterItsLastStart(t *testing.T) {
+	for started, copied := range map[time.Duration]bool{-time.Hour: true, time.Hour: false} {
+		path := t.TempDir()
+		dir, err := Lock(vfs.Default, path)
+		must(t, err)
+		must(t, dir.create())
+		if bornAt(dir.data()).IsZero() {
+			t.Skip("this file system keeps no times of birth")
+		}
+		m := manifest{fs: vfs.Default, path: dir.data(manifestName)}
+		must(t, m.rewrite(&edit{Identity: []byte("node")}))
+		m.close()
+		s, contents, err := dir.Open(Options{
+			Post: func(func()) {}, LastStart: func([]byte) time.Time { return time.Now().Add(started) }, Log: slog.New(slog.DiscardHandler),
+		})
+		must(t, err)
+		s.Close()
+		must(t, dir.Close())
+		if (contents.Seal != 0) != copied {
+			t.Errorf("after a start %v from now it has the seal %d", started, contents.Seal)
+		}
 	}
 }

@@ -36,8 +36,10 @@ type Options struct {
 	// PaceScrub does the same for the scrub, which keeps below scrubRate in any case.
 	PaceScrub func(ctx context.Context, bytes int)
 	// Place returns the facts of the volume and the machine, given those of the last start. It may be nil.
-	Place func(last Place) Place
-	Log   *slog.Logger
+	Place func(last Place) (Place, error)
+	// LastStart returns when the node that has stored an identity last started. It may be nil.
+	LastStart func(identity []byte) time.Time
+	Log       *slog.Logger
 
 	// These are for tests.
 	segmentBytes   int

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """As former_self_wins.py: six imaged machines are drained into six others, every key is overwritten, and the images elect behind a cut.
 
-There they are drained in turn, and restarted ten times, which is more than a configuration lists. Then the cut heals.
-With the argument `six` they are restarted six times.
+There they are drained in turn, and restarted ten times without their marks, which is more than release 0.9 listed. Then the cut heals.
 With `ours` their shards split instead, and they are switched off. The true nodes go through five rolling restarts, each followed by two drains that are cancelled.
 The cut heals, and the six are switched on again, with live seeds.
 
@@ -49,9 +48,11 @@ def story():
     time.sleep(8)
     if "ours" not in sys.argv:
         drain(old, old * 2)
-        for i in range(6 if "six" in sys.argv else 10):
+        for i in range(10):
             if not CONTROL:
                 m.kill(*old)
+                for mark in glob.glob("/dev/shm/*/*"):
+                    os.remove(mark)
                 start(*old)
             time.sleep(3)
             drain(old, [old[i % 6], old[i % 6 - 3]])

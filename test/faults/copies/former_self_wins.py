@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Six machines are imaged. Every key is overwritten, and they are drained into a second cell (with the argument `same`, into six more of their own).
-They are started from the images behind a cut, so they elect, which the guarantees allow. There a gateway of their own loads data, and their shards split.
+Their disks are reverted in place behind a cut, so they elect, which the guarantees allow. There a gateway of their own loads data, and their shards split.
 With the argument `moves` they take no write, and their machines are drained in turn instead. Then that gateway is stopped, and the cut heals.
 Every true voter runs and answers throughout, and none restarts.
 
-Right: 30 s after the cluster has reached them, every gateway serves the values that the true shards confirmed.
+Right: 30 s after the cluster has reached them, no gateway gives an overwritten value. Once they are stopped, every gateway serves what the true shards confirmed.
 Control: nothing happens behind the cut.
 """
 from cells import *
@@ -48,6 +48,14 @@ def story():
     need(not unread(m.client(), {key: b"new" for key in keys}), "the true shards do not serve")
     m.heal()
     time.sleep(float(E("WAIT", 30)))
+    m.gate("g3")
+    time.sleep(3)
+    for gate in "g0", "g3":
+        replies = m.client(gate, "impatient").pipeline([("GET", key) for key in keys])
+        expect(all(reply == b"new" or isinstance(reply, Err) for reply in replies), f"{gate} gave an overwritten value, while {m.health()}")
+    m.kill(*old)
+    m.seeds = m.addresses(new)
+    time.sleep(20)
 
     m.gate("g2")
     time.sleep(3)

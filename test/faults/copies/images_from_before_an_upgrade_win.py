@@ -70,7 +70,6 @@ def story():
     time.sleep(30)
     if "two histories" in m.health():
         say("halted:", m.health())
-        expect(not os.environ.get("NO_OPERATOR"), "sound shards have halted")
         replies = m.client(m.gates[0], "impatient").pipeline([("GET", key) for key in keys])
         expect(all(reply == b"new" or isinstance(reply, Err) for reply in replies), "a halted shard gave an overwritten value")
         m.kill(*[name for name in old if m.running(name)])
@@ -87,8 +86,7 @@ def story():
         if errors:
             wrong.append(f"{words} fails for {len(errors)} ({errors[0]})")
     m.keep()
-    deleted = sum(open(m.path(name + ".log")).read().count("deleting a replica that old disks revived") for name in new)
-    expect(not wrong, f"{'; '.join(wrong)}. The true machines deleted {deleted} replicas as former selves, and {m.health()}")
+    expect(not wrong, f"{'; '.join(wrong)}, while {m.health()}")
     return "both gateways serve every confirmed value"
 
 

@@ -15,7 +15,7 @@ func TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit(t *testing.T) {
 	for depth := range cluster.Depth(3) {
 		p := New(cluster.Spec{ID: 1, Shards: 1, Cells: 1}, 0, 1, rand.New(rand.NewPCG(1, 1)))
 		expect(p, 0).config = cluster.Config{Version: 20, Depth: depth}
-		if got := isFormer(p, 1, child); got != (depth == 0) {
+		if _, got := disputedBy(p, 1, child); got != (depth == 0) {
 			t.Errorf("beside a parent of depth %d, the child is a former self: %t", depth, got)
 		}
 	}
@@ -27,7 +27,7 @@ func TestASurvivorOfTheShardHaltsItsFormerSelf(t *testing.T) {
 	expect(p, 0).config = cluster.Config{Version: 20, Revivals: []cluster.Revival{{From: 5, At: 1, First: true}}}
 	for _, version := range []uint64{5, 6} {
 		ack := p.Observe(2, &wire.Report{Seq: version, Full: true, Strays: []wire.Stray{{Replica: 7, History: &cluster.History{Version: version}}}})
-		if halted := ack != nil && ack.Halted != nil; halted != (version == 6) || Verdicts(p) != nil {
+		if halted := ack != nil && ack.Halted != nil; halted != (version == 6) {
 			t.Errorf("a stray of version %d gets %+v", version, ack)
 		}
 	}
@@ -47,40 +47,13 @@ func TestDisputedHistoriesAreHaltedAndKeptUntilOneIsStopped(t *testing.T) {
 			r.wait(time.Second)
 			for side, version := range versions {
 				ack := r.Observe(cells[side].self, cells[side].leads(uint64(second+1), version, 1))
-				if second > 0 && (ack == nil || ack.Halted == nil || ack.Removed != nil || Verdicts(r.Planner) != nil || DisputeEnded(r.Planner)) {
+				if second > 0 && (ack == nil || ack.Halted == nil || ack.Removed != nil || DisputeEnded(r.Planner)) {
 					t.Fatalf("with the versions %v, side %d is told %+v", versions, side, ack)
 				}
 			}
 		}
-		for i := range 5 {
-			r.table[5+i].SilentSince = r.now
-		}
-		r.SetMachines(r.table)
 		if r.wait(tidingsFor); !DisputeEnded(r.Planner) {
 			t.Error("the dispute outlasts one side")
-		}
-	}
-}
-
-// No revival is listed, as below format 7.
-func TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged(t *testing.T) {
-	for _, commits := range []bool{true, false} {
-		cells := newThreeCells()
-		r, other := cells[0], cells[1]
-		r.Observe(r.self, r.leads(1, 12, 1))
-		r.Observe(other.self, other.leads(1, 30, 1))
-		if ack := r.Observe(r.self, &wire.Report{Seq: 2}); r.shard(0).config.Version == 30 || ack == nil || ack.Challenged == nil || ack.Halted != nil {
-			t.Fatalf("the planner goes by version %d, and says %+v", r.shard(0).config.Version, ack)
-		}
-		if commits {
-			if ack := r.Observe(r.self, r.leads(3, 13, 1)); ack == nil || ack.Halted == nil || ack.Removed != nil {
-				t.Errorf("a leader that has committed is told %+v", ack)
-			}
-			continue
-		}
-		r.Observe(r.self, &wire.Report{Seq: 3, Resigned: []cluster.ShardID{0}})
-		if ack := r.Observe(other.self, &wire.Report{Seq: 2}); ack == nil || !ack.WantFull || ack.Halted != nil {
-			t.Errorf("the successor of a deposed leader is told %+v", ack)
 		}
 	}
 }
@@ -109,10 +82,17 @@ func TestTheStatusBlamesSilentMachinesOnlyIfThereAreAny(t *testing.T) {
 	}
 }
 
-func TestOpenBugBelowFormat7TheHigherVersionWinsBetweenCells(t *testing.T) {
-	cells := newThreeCells()
-	if cells.talk(15, [3]uint64{30, 12}); cells[0].halted() == nil {
-		t.Skip("expected to fail: with no revival listed, a former self in another cell passes for the later stage (journal/bugs/former-self-wins.md)")
+func TestHistoriesThatServeInTwoCellsAreBothHaltedAndKept(t *testing.T) {
+	for _, versions := range [][3]uint64{{30, 12}, {12, 30}} {
+		for reverted := range 2 {
+			cells := newThreeCells()
+			cells[reverted].config.Revivals = []cluster.Revival{{From: 7, At: 1}}
+			cells.talk(15, versions)
+			for side := range 2 {
+				if r := cells[side]; r.halted() == nil || r.shard(0).config.Version != versions[side] {
+					t.Errorf("with the versions %v, and cell %d reverted, cell %d halts %v", versions, reverted, side, r.halted())
+				}
+			}
+		}
 	}
-	t.Error("the bug no longer shows: make this a plain test")
 }

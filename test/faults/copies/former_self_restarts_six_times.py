@@ -1,8 +1,0 @@
-#!/usr/bin/env python3
-"""As former_self_outlasts_four_revivals.py, with six restarts."""
-import os
-import runpy
-import sys
-
-sys.argv.append("six")
-runpy.run_path(os.path.join(os.path.dirname(os.path.abspath(__file__)), "former_self_outlasts_four_revivals.py"))
