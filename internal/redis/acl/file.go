@@ -23,7 +23,8 @@ const (
 // under some length and, unless that is zero, a user that is on and needs none. No error repeats a part of the file.
 func Parse(text string, minPasswordBytes int) (Users, error) {
 	users := Users{}
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\uFEFF"), "\n") {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(text, "\uFEFF"))
+	for i, line := range strings.Split(text, "\n") {
 		words := strings.Fields(line)
 		if len(words) == 0 || words[0][0] == '#' {
 			continue

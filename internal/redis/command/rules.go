@@ -13,6 +13,7 @@ const MaxRulesBytes = 16 << 10
 var (
 	errRule        = errors.New("syntax error")
 	errRuleName    = errors.New("unknown command or category name in ACL")
+	errRuleDBs     = errors.New("rights cannot be limited to some databases: remove db= and resetdbs, and limit the keys instead")
 	errRuleTooLate = errors.New("a pattern after * has no effect: put resetkeys or resetchannels before it")
 )
 
@@ -29,7 +30,13 @@ func (r *Rules) Nested() bool { return r.nested }
 
 // Add takes the next word. An error does not repeat it, since it may be a mistyped password.
 func (r *Rules) Add(word string) error {
-	if r.text = append(append(r.text, ' '), word...); len(r.text) > MaxRulesBytes {
+	// The rules travel to nodes, which may run a release that knows fewer names. So the absent ones stay behind.
+	rule := strings.TrimSuffix(strings.TrimPrefix(word, "("), ")")
+	if isAbsent(rule) {
+		word = strings.Replace(word, rule, "", 1)
+	}
+	r.text = append(append(r.text, ' '), word...)
+	if len(r.text) > MaxRulesBytes {
 		return fmt.Errorf("a user's rules may have at most %d bytes", MaxRulesBytes)
 	}
 	if r.selectors == nil {
@@ -72,6 +79,8 @@ func newSelector() selector {
 func (s *selector) add(word string) error {
 	switch lower := strings.ToLower(word); {
 	case word == "" || lower == "alldbs":
+	case lower == "resetdbs" || strings.HasPrefix(lower, "db="):
+		return errRuleDBs
 	case lower == "allkeys":
 		return s.add("~*")
 	case lower == "allchannels":
