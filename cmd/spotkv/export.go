@@ -14,7 +14,7 @@ type exportCommand struct {
 	For            string `default:"valkey" enum:"valkey,valkey-9.1,redis" help:"What will load the file: valkey, valkey-9.1 for that or later, or redis. It matters only if fields of hashes expire, and for rare streams."`
 	AcceptDataLoss bool   `help:"Export without the keys of the shards that 'recover' has recreated empty."`
 	copyFlags
-	s3Flags
+	s3WriteFlags
 	transferFlags `set:"patience_help=one shard"`
 }
 
@@ -22,7 +22,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	to, err := backup.OpenNewFile(ctx, c.To, c.options())
+	to, err := backup.OpenNewFile(ctx, c.To, c.writeOptions())
 	if err != nil {
 		return err
 	}

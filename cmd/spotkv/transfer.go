@@ -92,6 +92,20 @@ func (f *s3Flags) options() backup.S3Options {
 	return backup.S3Options{Endpoint: f.S3Endpoint, Region: f.S3Region, MachineRole: f.S3MachineRole}
 }
 
+// s3WriteFlags are those of the commands that put files in a bucket.
+type s3WriteFlags struct {
+	s3Flags
+	S3Encryption   string `name:"s3-encryption" placeholder:"KIND" help:"Ask the server to encrypt each file: AES256, aws:kms or aws:kms:dsse. Otherwise the bucket's default holds."`
+	S3KMSKey       string `name:"s3-kms-key" placeholder:"KEY" help:"The id or ARN of the key, for aws:kms."`
+	S3StorageClass string `name:"s3-storage-class" placeholder:"CLASS" help:"The storage class of each file, such as STANDARD_IA."`
+}
+
+func (f *s3WriteFlags) writeOptions() backup.S3Options {
+	options := f.options()
+	options.NewObjects = backup.NewObjects{Encryption: f.S3Encryption, KMSKey: f.S3KMSKey, StorageClass: f.S3StorageClass}
+	return options
+}
+
 // transferFlags are the flags that backup, restore, export and import share.
 type transferFlags struct {
 	RateMB   *float64      `name:"rate-mb" placeholder:"50" help:"Most MB a second to move to or from the cluster. 0 is no limit. The default holds only for data that passes through this process."`

@@ -35,6 +35,8 @@ const (
 	aheadTime = 3 * time.Millisecond
 	// That is at least a few jumbo frames, and at most what the pace needs to a bucket nearby.
 	leastAheadBytes, mostAheadBytes = 16 << 10, 64 << 10
+	// farTrip is the round trip beyond which that much would hold a download below its pace.
+	farTrip = 5 * time.Millisecond
 )
 
 // Hand does a node's share of backups and restores.
@@ -60,6 +62,8 @@ func aheadBytes(linkRate int64) int {
 	return int(min(max(float64(linkRate)*aheadTime.Seconds(), leastAheadBytes), mostAheadBytes))
 }
 
+// limitReadAhead fixes the receive buffer of connections to a near server. That of the others is left to the kernel,
+// which sizes it by the round trip and by the pace at which it is read. A size that is asked for cannot pass net.core.rmem_max.
 func limitReadAhead(bytes int) func(*http.Transport) {
 	return func(t *http.Transport) {
 		dial := t.DialContext
@@ -68,7 +72,15 @@ func limitReadAhead(bytes int) func(*http.Transport) {
 			if err != nil {
 				return nil, err
 			}
-			return conn, conn.(*net.TCPConn).SetReadBuffer(bytes)
+			tcp := conn.(*net.TCPConn)
+			trip, err := roundTrip(tcp)
+			if err == nil && trip < farTrip {
+				err = tcp.SetReadBuffer(bytes)
+			}
+			if err != nil {
+				return nil, errors.Join(err, conn.Close())
+			}
+			return conn, nil
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -100,5 +102,23 @@ func (f NewFile) upload(ctx context.Context, o *Options, fill func(draft *os.Fil
 	if err != nil {
 		return err
 	}
-	return o.putBy(ctx, f.bucket.Create, "", io.NewSectionReader(draft, 0, size))
+	content := io.NewSectionReader(draft, 0, size)
+	err = o.putBy(ctx, f.bucket.Create, "", content)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// An upload whose answer was lost is repeated, and then meets its own file.
+	own, found := sha256.New(), sha256.New()
+	if _, err := io.Copy(own, io.NewSectionReader(content, 0, size)); err != nil {
+		return err
+	}
+	err = o.get(ctx, f.bucket, "", func(file io.Reader) error {
+		found.Reset()
+		_, err := io.Copy(found, file)
+		return err
+	})
+	if err == nil && !bytes.Equal(own.Sum(nil), found.Sum(nil)) {
+		return fs.ErrExist
+	}
+	return err
 }

@@ -17,18 +17,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
-	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go"
 )
 
 const (
@@ -36,8 +34,6 @@ const (
 	s3Attempts = 2
 	// quietTime is how long a connection may carry nothing in either direction, before its request is sent again.
 	quietTime = time.Minute
-	// metadataTime is how long the metadata service may take over one answer.
-	metadataTime = 10 * time.Second
 )
 
 // S3Options says how to reach a bucket. Credentials come from where AWS's own
@@ -48,16 +44,19 @@ type S3Options struct {
 	Region   string
 	// MachineRole allows credentials from the instance's or container's metadata service.
 	MachineRole bool
+	NewObjects  NewObjects
 
 	// These are in place of the constants.
-	quiet         time.Duration
-	largestUpload int64
+	quiet, fileKeysTime time.Duration
+	largestUpload       int64
 }
 
 type bucket struct {
 	client        *s3.Client
 	name, prefix  string
 	largestUpload int64
+	// accepted is set once the server has served a request. Credentials that fail after that may be about to be renewed.
+	accepted *atomic.Bool
 }
 
 // openBucket repeats no address in its errors, in case a secret was put in one.
@@ -75,30 +74,14 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if u, err := url.Parse(options.Endpoint); options.Endpoint != "" && (err != nil || u.Host == "" || u.User != nil || (u.Scheme != "http" && u.Scheme != "https")) {
 		return nil, errors.New("an S3 endpoint is https://HOST[:PORT] or http://HOST[:PORT], with no credentials")
 	}
-	metadata := imds.ClientDisabled
-	if options.MachineRole {
-		metadata = imds.ClientDefaultEnableState
+	if err := options.NewObjects.check(); err != nil {
+		return nil, err
 	}
-	var instance struct{ *imds.Client } // made once the configuration has been read
-	c, err := config.LoadDefaultConfig(ctx,
-		config.WithEC2RoleCredentialOptions(func(o *ec2rolecreds.Options) { o.Client = &instance }),
-		config.WithRegion(options.Region),
-		config.WithEC2IMDSClientEnableState(metadata),
-		config.WithDefaultsMode(aws.DefaultsModeStandard), // "auto" would ask the metadata service
-		config.WithRetryer(newRetryer),
-		config.WithLogger(logging.Nop{}),
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(quietTime))) // for credentials
+	c, err := options.loadConfig(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read the AWS configuration: %w", err)
+		return nil, err
 	}
-	instance.Client = imds.NewFromConfig(c, func(o *imds.Options) {
-		// The library would allow an answer 500 ms, and all tries together 5 s.
-		o.HTTPClient, o.DisableDefaultTimeout = awshttp.NewBuildableClient().WithTimeout(metadataTime).Freeze(), true
-	})
-	if !options.MachineRole && fromMetadata(c.Credentials) {
-		return nil, errors.New("found no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
-			"or put them in ~/.aws/credentials, or pass --s3-machine-role to ask the metadata service")
-	}
+	c.Credentials = aws.NewCredentialsCache(aws.CredentialsProviderFunc(options.currentKeys))
 	client := s3.NewFromConfig(c, func(o *s3.Options) {
 		if base, ok := o.HTTPClient.(*awshttp.BuildableClient); ok { // which by now has AWS_CA_BUNDLE
 			o.HTTPClient = base.WithTimeout(0).WithTransportOptions(watchForStalls(cmp.Or(options.quiet, quietTime)))
@@ -106,11 +89,12 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 		if options.Endpoint != "" {
 			o.BaseEndpoint = &options.Endpoint
 		}
+		o.HTTPSignerV4 = headerSigner{o.HTTPSignerV4, options.NewObjects}
 	}, suitOtherServers)
 	if client.Options().Region == "" {
 		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
 	}
-	return &bucket{client, name, prefix, cmp.Or(options.largestUpload, largestUpload)}, nil
+	return &bucket{client, name, prefix, cmp.Or(options.largestUpload, largestUpload), new(atomic.Bool)}, nil
 }
 
 func newRetryer() aws.Retryer {
@@ -159,14 +143,6 @@ func (c watchedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// fromMetadata reports whether getting credentials would ask a metadata service.
-func fromMetadata(provider aws.CredentialsProvider) bool {
-	chain, ok := provider.(aws.CredentialProviderSource)
-	return !ok || slices.ContainsFunc(chain.ProviderSources(), func(s aws.CredentialSource) bool {
-		return s == aws.CredentialSourceIMDS || s == aws.CredentialSourceHTTP
-	})
-}
-
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
 
 func (b *bucket) key(name string) *string { return aws.String(path.Join(b.prefix, name)) }
@@ -189,10 +165,10 @@ func (b *bucket) upload(ctx context.Context, name string, content io.ReadSeeker,
 // Create does without the condition on a server that says it has none.
 func (b *bucket) Create(ctx context.Context, name string, content io.ReadSeeker) error {
 	err := b.upload(ctx, name, content, aws.String("*"))
-	switch statusOf(err) {
-	case http.StatusPreconditionFailed:
+	switch {
+	case statusOf(err) == http.StatusPreconditionFailed:
 		return fs.ErrExist
-	case http.StatusNotImplemented:
+	case statusOf(err) == http.StatusNotImplemented || codeOf(err) == "NotImplemented":
 		if _, err = content.Seek(0, io.SeekStart); err == nil {
 			return b.Put(ctx, name, content)
 		}
@@ -206,6 +182,14 @@ func statusOf(err error) int {
 		return answer.HTTPStatusCode()
 	}
 	return 0
+}
+
+// codeOf returns the code of the answer that an error came with, such as NoSuchKey, or nothing.
+func codeOf(err error) string {
+	if answer, ok := errors.AsType[smithy.APIError](err); ok {
+		return answer.ErrorCode()
+	}
+	return ""
 }
 
 func (b *bucket) uploadWhole(ctx context.Context, name string, content io.ReadSeeker, ifNoneMatch *string) (err error) {
@@ -247,15 +231,30 @@ var sendAgain = retry.IsErrorRetryables{
 		}
 		return aws.UnknownTernary
 	}),
-	// The first three mean that the content was cut or changed on its way.
+	// The first three mean that the content was cut or changed on its way. The last comes when the request
+	// that completes an upload in parts is repeated after it has worked.
 	retry.RetryableErrorCode{Codes: map[string]struct{}{
 		"IncompleteBody": {}, "BadDigest": {}, "XAmzContentSHA256Mismatch": {}, "OperationAborted": {}, "ConditionalRequestConflict": {},
+		"NoSuchUpload": {},
 	}},
 }
 
+// classify takes the outcome of a request. It marks a failure that may pass, and says what to do about some that do not.
 func (b *bucket) classify(err error) error {
-	if err != nil && (b.client.Options().Retryer.IsErrorRetryable(err) || sendAgain.IsErrorRetryable(err).Bool()) {
+	switch {
+	case err == nil:
+		b.accepted.Store(true)
+		return nil
+	case refusesKeys(err) && !b.accepted.Load():
+		return err
+	case refusesKeys(err), errors.Is(err, errNoKeys) && b.accepted.Load():
 		return passingError{err}
+	case b.client.Options().Retryer.IsErrorRetryable(err), sendAgain.IsErrorRetryable(err).Bool():
+		return passingError{err}
+	case codeOf(err) == "InvalidObjectState":
+		return fmt.Errorf("the file is in an archive: have S3 restore it, and keep the bucket's archiving rules away from backups: %w", err)
+	case codeOf(err) == "PermanentRedirect":
+		return fmt.Errorf("the bucket is in another region than %s: pass --s3-region: %w", b.client.Options().Region, err)
 	}
 	return err
 }
@@ -264,8 +263,8 @@ func (b *bucket) List(ctx context.Context) (names []string, err error) {
 	prefix := strings.TrimPrefix(b.prefix+"/", "/")
 	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, Delimiter: aws.String("/")}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
-		if err != nil {
-			return nil, b.classify(err)
+		if err := b.classify(err); err != nil {
+			return nil, err
 		}
 		if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
 			return nil, errors.New("the server cut the listing short, and gave no way to get the rest")
@@ -289,15 +288,15 @@ func (b *bucket) Delete(ctx context.Context, name string) error {
 }
 
 func (b *bucket) Folder(name string) Storage {
-	return &bucket{b.client, b.name, *b.key(name), b.largestUpload}
+	return &bucket{b.client, b.name, *b.key(name), b.largestUpload, b.accepted}
 }
 
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	object, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name)})
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
 		return nil, fs.ErrNotExist
-	} else if err != nil {
-		return nil, b.classify(err)
+	} else if err := b.classify(err); err != nil {
+		return nil, err
 	}
 	return objectBody{object.Body}, nil
 }
