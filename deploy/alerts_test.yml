@@ -279,3 +279,101 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, instance: n1, severity: ticket}
             exp_annotations: {summary: "The thread of n1 is 90% busy"}
+  - name: gateways that are dead, unready or replaced
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_ready{cluster="a", instance="1", role="gateway"}', values: 1x2 stale}
+      - {series: 'up{cluster="a", instance="1"}', values: 1x2 0x20}
+      - {series: 'spotkv_ready{cluster="unready", instance="1", role="gateway"}', values: 1x2 0x20}
+      - {series: 'spotkv_ready{cluster="gone", instance="1", role="gateway"}', values: 1x2 stale}
+      - {series: 'spotkv_ready{cluster="b", instance="1", role="gateway"}', values: 1x2 stale}
+      - {series: 'spotkv_ready{cluster="b", instance="2", role="gateway"}', values: 1x22}
+      - {series: 'spotkv_ready{cluster="only-go", instance="1", role="node"}', values: 0x22}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: SpotkvNoGateway}
+      - eval_time: 5m
+        alertname: SpotkvNoGateway
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: page}
+            exp_annotations: {summary: "No gateway is ready, so no Redis client is served"}
+          - exp_labels: {cluster: gone, severity: page}
+            exp_annotations: {summary: "No gateway is ready, so no Redis client is served"}
+          - exp_labels: {cluster: unready, severity: page}
+            exp_annotations: {summary: "No gateway is ready, so no Redis client is served"}
+      - {eval_time: 12m, alertname: SpotkvGatewayDown}
+      - eval_time: 14m
+        alertname: SpotkvGatewayDown
+        exp_alerts:
+          - exp_labels: {cluster: a, instance: "1", severity: ticket}
+            exp_annotations: {summary: "The gateway 1 is dead, or cannot reach the cluster"}
+  - name: lost seeds, also once the cluster has forgotten them
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="x", market="on-demand", state="staying"}', values: 2x2 2x60}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="y", market="on-demand", state="staying"}', values: 3x2 0x10 stale}
+      - {series: 'spotkv_pool_machines{cluster="one", instance="1", pool="x", market="on-demand", state="staying"}', values: 1x62}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="x", market="on-demand", state="staying"}', values: 5x2 4x9 5x50}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="2", pool="x", market="on-demand", state="staying"}', values: 2x62}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: SpotkvOnDemandLost}
+      - eval_time: 1h
+        alertname: SpotkvOnDemandLost
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "Only 2 on-demand machines are left to be the seeds and to hold the anchors"}
+          - exp_labels: {cluster: one, severity: ticket}
+            exp_annotations: {summary: "Only 1 on-demand machines are left to be the seeds and to hold the anchors"}
+  - name: anchors, where there are machines for them
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_cluster_shards{cluster="a", instance="1", state="healthy"}', values: 100x70}
+      - {series: 'spotkv_cluster_anchored{cluster="a", instance="1"}', values: 40x70}
+      - {series: 'spotkv_cluster_shards{cluster="b", instance="1", state="healthy"}', values: 100x70}
+      - {series: 'spotkv_cluster_anchored{cluster="b", instance="1"}', values: 95x70}
+      - {series: 'spotkv_cluster_shards{cluster="all-spot", instance="1", state="healthy"}', values: 100x70}
+      - {series: 'spotkv_cluster_anchored{cluster="all-spot", instance="1"}', values: 0x70}
+      - {series: 'spotkv_pool_machines{cluster="a", instance="1", pool="x", market="on-demand", state="staying"}', values: 2x70}
+      - {series: 'spotkv_pool_machines{cluster="b", instance="1", pool="x", market="on-demand", state="staying"}', values: 5x70}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: SpotkvAnchorsMissing}
+      - eval_time: 65m
+        alertname: SpotkvAnchorsMissing
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "60 shards have no anchor, and would be lost with the spot machines"}
+  - name: backups that fail, or that nothing takes
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_backup_covered_timestamp_seconds{cluster="a", instance="1"}', values: 0x70}
+      - {series: 'spotkv_backup_interval_seconds{cluster="a", instance="1"}', values: 600x70}
+      - {series: 'spotkv_cluster_up{cluster="a", instance="2"}', values: 1x70}
+      - {series: 'spotkv_backup_covered_timestamp_seconds{cluster="b", instance="1"}', values: -900+60x70}
+      - {series: 'spotkv_backup_interval_seconds{cluster="b", instance="1"}', values: 600x70}
+      - {series: 'spotkv_cluster_up{cluster="b", instance="2"}', values: 1x70}
+      - {series: 'spotkv_cluster_up{cluster="none", instance="2"}', values: 1x70}
+    alert_rule_test:
+      - {eval_time: 49m, alertname: SpotkvBackupOld}
+      - eval_time: 55m
+        alertname: SpotkvBackupOld
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "No whole backup is younger than twice the interval"}
+      - {eval_time: 59m, alertname: SpotkvBackupsNotRunning}
+      - eval_time: 65m
+        alertname: SpotkvBackupsNotRunning
+        exp_alerts:
+          - exp_labels: {cluster: none, severity: ticket}
+            exp_annotations: {summary: "No process takes backups of the cluster"}
+  - name: a certificate that one process has not renewed
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_certificate_expiry_timestamp_seconds{cluster="a", instance="1", port="clients"}', values: 500000x20}
+      - {series: 'spotkv_certificate_expiry_timestamp_seconds{cluster="a", instance="2", port="clients"}', values: 9000000x20}
+      - {series: 'spotkv_certificate_expiry_timestamp_seconds{cluster="b", instance="1", port="clients"}', values: 500000x5 9000000x15}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: SpotkvCertificateExpiring}
+      - eval_time: 16m
+        alertname: SpotkvCertificateExpiring
+        exp_alerts:
+          - exp_labels: {cluster: a, port: clients, severity: ticket}
+            exp_annotations: {summary: "A certificate of the clients port has under a week left"}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -14,17 +15,25 @@ type backupCommand struct {
 	AcceptDataLoss bool   `help:"Give up the keys of the shards that 'recover' has recreated empty. Until that, or their restore, every backup is partial."`
 	copyFlags
 	transferFlags
-	s3Flags
+	s3WriteFlags
+	scheduleFlags
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	if err := c.check(); err != nil {
+	if err := cmp.Or(c.check(), c.checkSchedule()); err != nil {
 		return err
 	}
-	storage, err := c.open(ctx, c.To)
+	storage, err := backup.OpenStorage(ctx, c.To, c.writeOptions())
 	if err != nil {
 		return err
 	}
+	if c.Every > 0 {
+		return c.runOnSchedule(ctx, storage)
+	}
+	return c.backUp(ctx, storage)
+}
+
+func (c *backupCommand) backUp(ctx context.Context, storage backup.Storage) error {
 	return c.withSource(ctx, func(source backup.Source) error {
 		return c.showing(ctx, nil, func(o backup.Options) error {
 			o.Incremental, o.Fleet = c.Incremental, c.fleet(c.Seed, c.SecretFile)

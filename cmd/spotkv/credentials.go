@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 )
 
@@ -22,6 +24,11 @@ type portGuard struct {
 	users     *credentials.Users
 	tls       *tls.Config
 }
+
+// certificateExpiry has a series for each of the process's ports that has TLS.
+var certificateExpiry = prometheus.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "spotkv_certificate_expiry_timestamp_seconds", Help: "When the certificate that a port presents expires.",
+}, []string{"port"})
 
 // guardPort loads a port's credentials, and reads their files again when they change.
 func guardPort(log *slog.Logger, port string, files portFiles) (g portGuard, err error) {
@@ -36,9 +43,17 @@ func guardPort(log *slog.Logger, port string, files portFiles) (g portGuard, err
 	if err != nil {
 		return g, err
 	}
-	if g.tls = certificate.Config(); files != (portFiles{variable: files.variable}) {
+	noteExpiry := func() {
+		if certificate != nil {
+			certificateExpiry.WithLabelValues(port).Set(float64(certificate.Expiry().Unix()))
+		}
+	}
+	noteExpiry()
+	g.tls = certificate.Config()
+	if files != (portFiles{variable: files.variable}) {
 		passwords, users := g.passwords, g.users
 		onChange(watch, func() {
+			defer noteExpiry()
 			n, err := passwords.Reload()
 			if err = errors.Join(err, users.Reload(), certificate.Reload()); err != nil {
 				log.Error("cannot reload a file; what it held before still holds", "port", port, "error", err)

@@ -22,8 +22,8 @@ import (
 
 const httpPasswordVariable = "SPOTKV_HTTP_PASSWORD"
 
-// serviceFlags are the flags that a node and a gateway have in common.
-type serviceFlags struct {
+// watchedFlags set up the log and the HTTP port of a process that keeps running.
+type watchedFlags struct {
 	LogLevel         slog.Level `default:"info" help:"One of debug, info, warn and error."`
 	LogFormat        string     `default:"text" enum:"text,json" help:"One of text and json."`
 	HTTP             string     `name:"http" placeholder:"HOST:PORT" help:"Serve the status page, metrics, health checks and profiles here."`
@@ -31,6 +31,11 @@ type serviceFlags struct {
 	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their password, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
+}
+
+// serviceFlags are the flags that a node and a gateway have in common.
+type serviceFlags struct {
+	watchedFlags
 	// Ticking always saves a quiet cell about a quarter of its CPU and half of its packets, and adds some 6 ms to a request. That is why
 	// it is off. Turn it on, for nodes and gateways, where those cost more than latency: see journal/ticks.md.
 	Tick            string `enum:"when-short,always,never" default:"when-short" help:"When to gather work for a few milliseconds, which saves CPU and packets: ${enum}."`
@@ -63,7 +68,7 @@ var serviceLog = &logQueue{out: os.Stderr, caughtUp: func(dropped uint64) {
 }}
 
 // logger starts the process's log. Call it once.
-func (f *serviceFlags) logger() *slog.Logger {
+func (f *watchedFlags) logger() *slog.Logger {
 	signal.Ignore(syscall.SIGPIPE) // or Go ends the process when the log's reader has gone
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	log := slog.New(slog.NewTextHandler(serviceLog, options))
@@ -87,20 +92,26 @@ func asInText(_ []string, a slog.Attr) slog.Attr {
 	return a
 }
 
-// monitor opens the HTTP port, if one is wanted.
-func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (_ io.Closer, err error) {
+// monitor opens the HTTP port of a node or gateway, if one is wanted.
+func (f *serviceFlags) monitor(p monitor.Process, log *slog.Logger) (io.Closer, error) {
+	if err := f.sizing().Check(); err != nil {
+		return nil, err
+	}
+	return f.serve(p, monitor.Options{Sizing: f.sizing(), Log: log})
+}
+
+// serve opens the HTTP port, if one is wanted.
+func (f *watchedFlags) serve(p monitor.Process, options monitor.Options) (_ io.Closer, err error) {
 	if f.HTTP == "" && f.HTTPFD == 0 {
 		return io.NopCloser(nil), nil
 	}
+	log := options.Log
 	own := prometheus.NewRegistry()
+	own.MustRegister(certificateExpiry)
 	own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "spotkv_log_lines_dropped_total", Help: "Log lines that were dropped, since their reader was behind or gone.",
 	}, serviceLog.droppedLines))
 	p.Metrics = prometheus.Gatherers{p.Metrics, own}
-	options := monitor.Options{Sizing: f.sizing(), Log: log}
-	if err := options.Sizing.Check(); err != nil {
-		return nil, err
-	}
 	guard, err := guardPort(log, "http", portFiles{passwords: f.HTTPPasswordFile, variable: httpPasswordVariable, cert: f.HTTPTLSCert, key: f.HTTPTLSKey})
 	if err != nil {
 		return nil, err

@@ -46,6 +46,24 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No process can report the state of the cluster
+      - alert: SpotkvNoGateway
+        # A cluster may have only Go clients. So it is known to need gateways by having had one in the last day.
+        expr: |
+          max by (cluster) (max_over_time(spotkv_ready{role="gateway"}[1d]))
+            unless on (cluster) spotkv_ready{role="gateway"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No gateway is ready, so no Redis client is served
+      - alert: SpotkvGatewayDown
+        expr: |
+          max by (cluster, instance) (max_over_time(spotkv_ready{role="gateway"}[1d]))
+            and on (cluster, instance) up
+            unless on (cluster, instance) spotkv_ready == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is dead, or cannot reach the cluster"
       - alert: SpotkvCommandsFailing
         expr: sum by (cluster) (rate(spotkv_gateway_failures_total[2m])) > 0.001 * sum by (cluster) (rate(spotkv_gateway_commands_total[2m]))
         for: 2m
@@ -75,6 +93,47 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Pool {{ $labels.pool }} lacks {{ $value }} machines"
+      - record: cluster:on_demand_machines:count
+        # A reporter that cannot reach a cell would miss its machines.
+        expr: |
+          max by (cluster) (sum by (cluster, instance) (spotkv_pool_machines{state="staying", market="on-demand"}))
+          or 0 * max by (cluster) (spotkv_cluster_up == 1)
+      - alert: SpotkvOnDemandLost
+        # The cluster forgets a dead machine after ten minutes, and then no longer wants it. One machine is always too few.
+        expr: cluster:on_demand_machines:count < max_over_time(cluster:on_demand_machines:count[1d]) or cluster:on_demand_machines:count == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Only {{ $value }} on-demand machines are left to be the seeds and to hold the anchors"
+      - alert: SpotkvAnchorsMissing
+        expr: |
+          min by (cluster) (sum without (state) (spotkv_cluster_shards) - spotkv_cluster_anchored)
+              > max by (cluster) (sum without (state) (spotkv_cluster_shards)) / 10
+            and on (cluster) max_over_time(cluster:on_demand_machines:count[7d]) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have no anchor, and would be lost with the spot machines"
+      - alert: SpotkvBackupOld
+        # The time that it takes to make a backup adds to its age, so one interval would be too strict.
+        expr: time() - max by (cluster) (spotkv_backup_covered_timestamp_seconds) > 2 * max by (cluster) (spotkv_backup_interval_seconds)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: No whole backup is younger than twice the interval
+      - alert: SpotkvBackupsNotRunning
+        expr: max by (cluster) (spotkv_cluster_up) unless on (cluster) spotkv_backup_interval_seconds
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No process takes backups of the cluster
+      - alert: SpotkvCertificateExpiring
+        expr: min by (cluster, port) (spotkv_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
+        # A renewal reaches the processes at different times.
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of the {{ $labels.port }} port has under a week left"
       - alert: SpotkvMachineFull
         expr: spotkv_node_full == 1
         for: 1m

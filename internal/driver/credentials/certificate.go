@@ -100,6 +100,9 @@ func (c *Certificate) present(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return pair, nil
 }
 
+// Expiry returns the end of the current certificate's validity.
+func (c *Certificate) Expiry() time.Time { return c.current.Load().Leaf.NotAfter }
+
 // Config presents whichever certificate is current at each handshake.
 func (c *Certificate) Config() *tls.Config {
 	if c == nil {

@@ -1,4 +1,4 @@
-// Package monitor is the HTTP port of a node or gateway: health, metrics,
+// Package monitor is the HTTP port of a node, a gateway or scheduled backups: health, metrics,
 // profiles and the status page. Nothing on it changes the cluster.
 package monitor
 
@@ -29,13 +29,15 @@ const maxConnections = 256
 
 // Process is what the port tells about.
 type Process struct {
+	// Role is node, gateway or backup.
+	Role string
 	// Metrics are the process's own.
 	Metrics prometheus.Gatherer
 	// Traffic adds to them, and may be nil.
 	Traffic Traffic
 	// Healthy fails when a restart would help, and Ready while the process should get no work.
 	Healthy, Ready func() error
-	// Status asks the cluster.
+	// Status asks the cluster. If it is nil, the port tells only about the process.
 	Status func(context.Context) (*admin.Status, error)
 }
 
@@ -96,20 +98,24 @@ func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
 
 // Handler answers every path of the port.
 func Handler(p Process, o Options) http.Handler {
-	view := &view{ask: p.Status, sizing: o.Sizing}
-	whole := prometheus.NewRegistry()
-	whole.MustRegister(clusterMetrics{view})
+	readiness := prometheus.NewRegistry()
+	readiness.MustRegister(readyGauge(p))
 	traffic := prometheus.NewRegistry()
 	if p.Traffic != nil {
 		traffic.MustRegister(p.Traffic)
 	}
 
 	private := http.NewServeMux()
-	private.Handle("GET /", page())
-	private.Handle("GET /status.json", view.handler())
-	private.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{p.Metrics, traffic}, promhttp.HandlerOpts{}))
+	if p.Status != nil {
+		view := &view{ask: p.Status, sizing: o.Sizing}
+		whole := prometheus.NewRegistry()
+		whole.MustRegister(clusterMetrics{view})
+		private.Handle("GET /", page())
+		private.Handle("GET /status.json", view.handler())
+		private.Handle("GET /metrics/cluster", promhttp.HandlerFor(whole, promhttp.HandlerOpts{}))
+	}
+	private.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{p.Metrics, readiness, traffic}, promhttp.HandlerOpts{}))
 	private.Handle("GET "+TrafficPath, promhttp.HandlerFor(traffic, promhttp.HandlerOpts{DisableCompression: true}))
-	private.Handle("GET /metrics/cluster", promhttp.HandlerFor(whole, promhttp.HandlerOpts{}))
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -119,6 +125,16 @@ func Handler(p Process, o Options) http.Handler {
 	mux.Handle("GET /readyz", probe(p.Ready))
 	mux.Handle("/", guard(o.Passwords, private))
 	return mux
+}
+
+func readyGauge(p Process) prometheus.GaugeFunc {
+	options := prometheus.GaugeOpts{Name: "spotkv_ready", Help: "1 while /readyz succeeds.", ConstLabels: prometheus.Labels{"role": p.Role}}
+	return prometheus.NewGaugeFunc(options, func() float64 {
+		if p.Ready() != nil {
+			return 0
+		}
+		return 1
+	})
 }
 
 func probe(check func() error) http.HandlerFunc {

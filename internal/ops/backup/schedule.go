@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// firstRetry is the pause after a scheduled backup fails. It doubles with each further failure, up to the interval.
+const firstRetry = time.Minute
+
+// Schedule takes backups at intervals. It goes by the backups that exist, so a restart neither skips one nor adds one.
+type Schedule struct {
+	Every time.Duration
+	// Covered returns what CoveredUntil does, for the place of the backups.
+	Covered func(context.Context) (time.Time, error)
+	// Take takes one backup.
+	Take func(context.Context) error
+	// Failed is told of each failure, and of the pause before the next try.
+	Failed func(err error, pause time.Duration)
+}
+
+// Run returns when the context ends.
+func (s Schedule) Run(ctx context.Context) {
+	var retry time.Duration
+	for {
+		pause, err := s.catchUp(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			retry = min(max(2*retry, firstRetry), s.Every)
+			pause = retry
+			s.Failed(err, pause)
+		default:
+			retry = 0
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// catchUp takes a backup if one is due, and returns the time until the next is.
+func (s Schedule) catchUp(ctx context.Context) (time.Duration, error) {
+	covered, err := s.Covered(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// A backup from the future has a wrong date, and must not put off the next.
+	age := time.Since(covered)
+	if age >= 0 && age < s.Every {
+		return s.Every - age, nil
+	}
+	began := time.Now()
+	failure := s.Take(ctx)
+	_, err = s.Covered(ctx)
+	return s.Every - time.Since(began), errors.Join(failure, err)
+}
+
+// CoveredUntil returns the time before which every acknowledged write is in a series' newest whole backup.
+// That is the zero time if the place has none.
+func CoveredUntil(ctx context.Context, place Storage, o Options) (time.Time, error) {
+	s, err := o.openSeries(ctx, place)
+	if errors.Is(err, errNoSeries) {
+		return time.Time{}, nil
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	_, whole, err := s.survey(ctx, 1)
+	if err != nil || len(whole) == 0 {
+		return time.Time{}, err
+	}
+	m, err := s.soundManifest(ctx, s.folder(whole[0]))
+	if m == nil { // a damaged backup covers nothing, and the next one must still be taken
+		return time.Time{}, err
+	}
+	return m.Started, nil
+}
