@@ -42,6 +42,7 @@ func TestOnlyABlankLocalDiskIsFormatted(t *testing.T) {
 		{"mounted", "true", "true", "true", ""},
 		{"after a reboot", "false", "true", "true", mounted},
 		{"after a stop", "false", "false", `[ "$3" = local2 ] || [ "$3" = spare ] || echo xfs`, "mkfs.ext4 -q -L spotkv local2\n" + mounted},
+		{"two blank", "false", "false", "true", "local2 stays unused. To use several disks, make an array with the label spotkv before this runs\nmkfs.ext4 -q -L spotkv local1\n" + mounted},
 		{"all in use", "false", "false", "echo xfs", "no disk is labelled"},
 		{"unreadable", "false", "false", "echo cannot read >&2; false", "cannot read"},
 	} {

@@ -29,12 +29,14 @@ spot:
 
 # Nodes on on-demand machines. They are the seeds, and hold the anchors on volumes.
 onDemand:
+  # Lower it by one at a time, after `spotkv drain` of the last pod.
   replicas: 5
   # Without Karpenter, set this key to null, and give another that rules out spot machines.
   nodeSelector: {karpenter.sh/capacity-type: on-demand}
   tolerations: [{key: spotkv, operator: Exists}]
   cpu: 1
   memoryMB: 3072
+  # These two are fixed at the installation.
   diskGB: 100
   storageClass: ""
   args: []
@@ -47,6 +49,21 @@ gateway:
   memoryMB: 1024
   # A Secret of the type kubernetes.io/tls, to serve clients over TLS.
   tlsSecret: ""
+  args: []
+
+# One pod adds a backup to a series at intervals, and prunes the old ones.
+backup:
+  # s3://BUCKET/PREFIX. Without it there are no backups.
+  to: ""
+  every: 6h
+  keep: 28
+  # For a pod's role, as in {eks.amazonaws.com/role-arn: ARN}.
+  serviceAccountAnnotations: {}
+  # Or a Secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+  credentialsSecret: ""
+  nodeSelector: {karpenter.sh/capacity-type: on-demand}
+  tolerations: [{key: spotkv, operator: Exists}]
+  # Further flags of `spotkv backup`, such as --s3-region, --s3-endpoint and --s3-encryption.
   args: []
 
 monitoring:

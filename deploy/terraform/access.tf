@@ -1,5 +1,5 @@
 data "aws_subnet" "first" {
-  id = var.subnet_ids[0]
+  id = local.subnets[0]
 }
 
 data "aws_partition" "here" {}
@@ -9,10 +9,12 @@ data "aws_caller_identity" "here" {}
 locals {
   arn    = "arn:${data.aws_partition.here.partition}"
   region = data.aws_region.here.region
-  secrets = {
-    node    = concat(["cluster.secret", "http.password"], [for path in values(local.http_tls) : basename(path)])
+  # Each role of a machine may read only its own.
+  node_secrets = concat(["cluster.secret", "http.password"], [for path in values(local.http_tls) : basename(path)])
+  secrets = merge({
+    node    = local.node_secrets
     gateway = concat(["gateway.secret", "http.password", "users.acl"], [for path in values(merge(local.http_tls, local.client_tls)) : basename(path)])
-  }
+  }, { for role in keys(local.backups) : role => local.node_secrets })
 }
 
 resource "aws_security_group" "machines" {
@@ -48,6 +50,10 @@ resource "aws_security_group" "machines" {
     from_port   = 0
     to_port     = 0
     cidr_blocks = ["0.0.0.0/0"]
+  }
+  # Under a caller's depends_on, a plan may not know the VPC, and would replace the group.
+  lifecycle {
+    ignore_changes = [vpc_id]
   }
 }
 

@@ -39,6 +39,8 @@ resource "aws_lb" "gateways" {
   subnets                          = var.subnet_ids
   security_groups                  = [aws_security_group.machines.id]
   dns_record_client_routing_policy = "availability_zone_affinity"
+  # Traffic between zones is paid for. But with under two gateways in each, a death would leave a zone's clients with none.
+  enable_cross_zone_load_balancing = var.gateways.count < 6
 }
 
 resource "aws_lb_target_group" "gateways" {
@@ -52,6 +54,10 @@ resource "aws_lb_target_group" "gateways" {
     port     = 7001
     path     = "/readyz"
     interval = 10
+  }
+  # As for the security group.
+  lifecycle {
+    ignore_changes = [vpc_id]
   }
 }
 

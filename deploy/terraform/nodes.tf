@@ -1,12 +1,26 @@
+# The seeds and the pools hold the data on their own disks, so Terraform never deletes or moves one. An operator deletes
+# it first, as docs/deploying.md describes, and then the plan that drops it passes.
+
 locals {
-  pools = { for pair in setproduct(var.spot_types, range(3)) : "${pair[0]}-${pair[1]}" => { type = pair[0], subnet = var.subnet_ids[pair[1]] } }
+  # Only a new seed or pool goes by this order. One that exists stays in its subnet.
+  subnets = sort(var.subnet_ids)
+  pools   = { for pair in setproduct(var.spot_types, range(3)) : "${pair[0]}-${pair[1]}" => { type = pair[0], subnet = local.subnets[pair[1]] } }
+  # A pool may have no capacity today, so the founding waits for only this many.
+  founding_pools = max(5, 2 * length(var.spot_types))
 }
 
 # The seeds' addresses outlive their machines.
 resource "aws_network_interface" "seed" {
   count           = var.on_demand.count
-  subnet_id       = element(var.subnet_ids, count.index)
+  subnet_id       = element(local.subnets, count.index)
   security_groups = [aws_security_group.machines.id]
+  lifecycle {
+    ignore_changes = [subnet_id]
+    postcondition {
+      condition     = contains(var.subnet_ids, self.subnet_id)
+      error_message = "A seed is in ${self.subnet_id}, which subnet_ids no longer has. A cluster cannot move to other subnets: restore a backup into a new one."
+    }
+  }
 }
 
 resource "aws_instance" "seed" {
@@ -23,8 +37,13 @@ resource "aws_instance" "seed" {
   metadata_options {
     http_tokens = "required"
   }
-  # A change would erase all their disks at once. Apply it to one at a time, with -replace.
+  # prevent_destroy does not hold once the module's call is renamed or removed. Then AWS refuses to end the seeds,
+  # and Terraform destroys nothing that they depend on, which is everything.
+  disable_api_termination = true
+  depends_on              = [aws_autoscaling_group.pool, aws_autoscaling_group.gateways, aws_autoscaling_group.backups, aws_lb_listener.gateways]
   lifecycle {
+    prevent_destroy = true
+    # These would erase the disk, so they reach only a new machine.
     ignore_changes = [ami, instance_type, key_name, user_data_base64]
   }
 }
@@ -78,21 +97,16 @@ resource "aws_autoscaling_group" "pool" {
     value               = "${var.name}-${each.key}"
     propagate_at_launch = true
   }
-}
-
-# A type that leaves spot_types takes three pools with it at once, so the plan fails while any of them has a machine.
-data "aws_autoscaling_groups" "existing" {}
-
-data "aws_autoscaling_group" "dropped" {
-  for_each = setsubtract(
-    [for group in data.aws_autoscaling_groups.existing.names : group if can(regex("^${var.name}-[a-z0-9]+[.][a-z0-9-]+-[0-2]$", group))],
-    [for pool in keys(local.pools) : "${var.name}-${pool}"],
-  )
-  name = each.key
   lifecycle {
+    prevent_destroy = true
+    ignore_changes  = [vpc_zone_identifier]
     postcondition {
-      condition     = self.desired_capacity == 0
-      error_message = "This would destroy ${each.key} with its data. Add any new types first. Then run spotkv drain on its machines, and scale it to 0."
+      condition     = length(setsubtract(self.vpc_zone_identifier, var.subnet_ids)) == 0
+      error_message = "${self.name} is in a subnet that subnet_ids no longer has. A cluster cannot move to other subnets: restore a backup into a new one."
+    }
+    postcondition {
+      condition     = coalesce(self.desired_capacity, 0) <= self.max_size
+      error_message = "This would cut ${self.name} to ${self.max_size} machines at once, with their data. Lower machines_per_pool by less, and drain the surplus first."
     }
   }
 }
@@ -104,7 +118,7 @@ output "seeds" {
 
 output "founding_command" {
   description = "Run this once, on any seed."
-  value       = "sudo -u spotkv spotkv init --config /etc/spotkv/spotkv.yaml --machines ${var.on_demand.count + length(local.pools) * var.machines_per_pool}"
+  value       = "sudo -u spotkv spotkv init --config /etc/spotkv/spotkv.yaml --machines ${var.on_demand.count + local.founding_pools * var.machines_per_pool}"
 }
 
 output "security_group_id" {

@@ -16,7 +16,7 @@ variable "name" {
 }
 
 variable "subnet_ids" {
-  description = "Three private subnets of one VPC, each in another zone. They must reach S3 and Secrets Manager."
+  description = "Three private subnets of one VPC, each in another zone, in any order. They must reach S3 and Secrets Manager."
   type        = list(string)
   validation {
     condition     = length(distinct(var.subnet_ids)) == 3
@@ -93,7 +93,30 @@ variable "gateways" {
 }
 
 variable "node_settings" {
-  description = "Flags of spotkv node. The defaults suit the default types."
+  description = "Flags of spotkv node. They are added to memory-mb = 3072 and link-mbit = 750, which suit the default types. A null leaves a flag out."
   type        = map(string)
-  default     = { memory-mb = 3072, link-mbit = 750 }
+  default     = {}
+  nullable    = false
+}
+
+variable "backups" {
+  description = "A bucket of yours, to which a small on-demand machine adds a backup at intervals. It keeps the newest ones. The flags are further ones of spotkv backup."
+  type = object({
+    bucket      = string
+    prefix      = optional(string)
+    every       = optional(string, "6h")
+    keep        = optional(number, 28)
+    kms_key_arn = optional(string)
+    type        = optional(string, "t4g.medium")
+    flags       = optional(list(string), [])
+  })
+  default = null
+  validation {
+    condition     = var.backups == null || try(can(regex("^[1-9][0-9]*[mh]$", var.backups.every)) && var.backups.keep >= 1, false)
+    error_message = "Give every as minutes or hours, such as 30m or 6h, and keep at least 1."
+  }
+  validation {
+    condition     = try(var.backups.prefix, null) == null || can(regex("^[A-Za-z0-9_-][A-Za-z0-9_.-]*(/[A-Za-z0-9_-][A-Za-z0-9_.-]*)*$", var.backups.prefix))
+    error_message = "A prefix is names of letters, digits, dots, hyphens and underscores, with slashes only between them."
+  }
 }

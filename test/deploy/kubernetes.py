@@ -83,8 +83,15 @@ class Kubernetes:
         self.create("/api/v1/nodes", name, {"kubernetes.io/hostname": name, **labels}, status={"capacity": room, "allocatable": room})
         self.call("PATCH", f"/api/v1/nodes/{name}", {"spec": {"taints": None}})
 
+    def add_secret(self, name: str, files: dict[str, bytes]):
+        self.create(f"/api/v1/namespaces/{NAMESPACE}/secrets", name, data={key: base64.b64encode(value).decode() for key, value in files.items()})
+
+    def try_helm(self, *words: str) -> subprocess.CompletedProcess:
+        return subprocess.run(["helm", "--kubeconfig", self.config, "--namespace", NAMESPACE, *words], capture_output=True, text=True)
+
     def helm(self, *words: str):
-        system("helm", "--kubeconfig", self.config, "--namespace", NAMESPACE, *words)
+        done = self.try_helm(*words)
+        need(done.returncode == 0, f"helm failed: {done.stderr}")
 
     def running(self, *components: str) -> list["Pod"]:
         return [p for p in list(self.pods.values()) if p.is_alive() and p.labels["app.kubernetes.io/component"] in components]
@@ -136,6 +143,9 @@ class Pod(threading.Thread):
         fields = {"metadata.name": self.name, "status.podIP": self.address, "spec.nodeName": self.spec["nodeName"]}
         variables = {v["name"]: v.get("value") or fields[v["valueFrom"]["fieldRef"]["fieldPath"]] for v in self.container["env"]}
         variables |= {"KUBERNETES_SERVICE_HOST": "10.1.0.1", "KUBERNETES_SERVICE_PORT": "6443"}
+        for source in self.container.get("envFrom", []):
+            data = self.cluster.call("GET", f"/api/v1/namespaces/{NAMESPACE}/secrets/{source['secretRef']['name']}")["data"]
+            variables |= {name: base64.b64decode(value).decode() for name, value in data.items()}
         volumes = {v["name"]: v for v in self.spec["volumes"]}
         command = ["--die-with-parent", "--unshare-user", "--uid", str(self.spec["securityContext"]["runAsUser"]), "--clearenv",
                    "--ro-bind", self.cluster.root / "image/usr", "/usr", "--bind", self.dir / "etc", "/etc", "--bind", "/proc", "/proc", "--dev", "/dev"]

@@ -1,13 +1,13 @@
-"""Installs the chart, replaces every pod by an upgrade, and then asks to evict all nodes at once, as a consolidation might. Start it with `run`.
+"""Installs the chart, replaces every pod by an upgrade that also turns backups on, and then asks to evict all nodes at once, as a consolidation might. Start it with `run`.
 
 Right: no saved write is lost, every pod ends by itself within its grace period, and evictions and cuts of spot.replicas go one at a time.
 With MB and MBIT set, there is so much data, and nodes copy at that rate.
 Control: nodes are ready as soon as they have joined, so that pods go without waiting for the copies.
 """
-import base64
 import itertools
 from pathlib import Path
 
+from bucket import Bucket
 from kubernetes import NAMESPACE, PODS, Kubernetes
 from lib import *
 
@@ -32,7 +32,8 @@ def make_secret(k8s, tools):
     password = Path(tools.path("shop.password")).read_text().strip()
     Path(tools.path("users.acl")).write_text(f"user shop on >{password} ~* &* +@all\n")
     files = ("cluster.secret", "gateway.secret", "http.password", "users.acl")
-    k8s.create(f"/api/v1/namespaces/{NAMESPACE}/secrets", "spotkv", data={f: base64.b64encode(Path(tools.path(f)).read_bytes()).decode() for f in files})
+    k8s.add_secret("spotkv", {f: Path(tools.path(f)).read_bytes() for f in files})
+    k8s.add_secret("bucket", {"AWS_ACCESS_KEY_ID": b"mock", "AWS_SECRET_ACCESS_KEY": b"mock", "AWS_EC2_METADATA_DISABLED": b"true"})
     return password
 
 
@@ -90,8 +91,12 @@ def story():
     failed, writer = [], threading.Thread(target=order, daemon=True)
     writer.start()
     before = k8s.running("spot", "on-demand", "gateway")
-    k8s.helm("upgrade", "spotkv", CHART, *values, "--set", "image=spotkv:2")
+    bucket = Bucket(tools)
+    backups = {"to": "s3://shop/all", "every": "1h", "credentialsSecret": "bucket", "args": [f"--s3-endpoint={bucket.url}"]}
+    k8s.helm("upgrade", "spotkv", CHART, *values, "--set", "image=spotkv:2,spot.memoryMB=2048,spot.diskGB=60,onDemand.memoryMB=2048,gateway.memoryMB=512",
+             "--set-json", "backup=" + json.dumps(backups))
     settle("upgrade", before)
+    expect(within(PATIENCE, lambda: any(name.endswith("/manifest.json") for name in list(bucket.objects))), "no backup was made")
 
     def evict_all():
         for pod in nodes:

@@ -37,7 +37,9 @@ env:
 - --http-tls-key=/etc/http-tls/tls.key
 {{- end }}
 - --log-format=json
-- --memory-mb={{ int .own.memoryMB }}
+{{- with .own.memoryMB }}
+- --memory-mb={{ int . }}
+{{- end }}
 {{- range .own.args }}
 - {{ quote . }}
 {{- end }}
@@ -69,13 +71,14 @@ matchExpressions: [{key: app.kubernetes.io/component, operator: In, values: [spo
 
 {{- define "spotkv.node" -}}
 {{- $spot := eq .role "spot" -}}
+{{- $longNotice := and $spot (eq .root.Values.cloud "aws") -}}
 metadata:
   labels: {{- include "spotkv.labels" . | nindent 4 }}
 spec:
   {{- include "spotkv.pod" . | nindent 2 }}
   {{- include "spotkv.spread" . | nindent 2 }}
   serviceAccountName: {{ .root.Release.Name }}-node
-  terminationGracePeriodSeconds: 40
+  terminationGracePeriodSeconds: {{ $longNotice | ternary 130 40 }}
   affinity:
     podAntiAffinity:
       requiredDuringSchedulingIgnoredDuringExecution:
@@ -101,6 +104,10 @@ spec:
         # At a preemption GKE kills an ordinary pod after 15 s, whatever its grace period.
         - --gcp-notice=15s
         - --term-notice=15s
+        {{- end }}
+        {{- if $longNotice }}
+        # Karpenter may evict a pod as its two minutes begin, which must not cut them short.
+        - --term-notice=120s
         {{- end }}
         {{- if $spot }}
         # The disk is the machine's. Compaction needs a share of what is requested.
@@ -128,15 +135,32 @@ spec:
         - {name: http-tls, mountPath: /etc/http-tls}
         {{- end }}
   volumes:
-    {{- with .root.Values.httpTLSSecret }}
-    - {name: http-tls, secret: {secretName: {{ quote . }}}}
-    {{- end }}
     {{- if $spot }}
     - {name: data, emptyDir: {}}
     {{- end }}
-    - {name: tmp, emptyDir: {}}
-    - name: secrets
-      secret:
-        secretName: {{ .root.Values.secret | quote }}
-        items: [{key: cluster.secret, path: cluster.secret}, {key: http.password, path: http.password}]
+    {{- include "spotkv.nodeVolumes" . | nindent 4 }}
+{{- end }}
+
+{{/* Backups have the same as nodes. */}}
+{{- define "spotkv.nodeVolumes" -}}
+- {name: tmp, emptyDir: {}}
+{{- with .root.Values.httpTLSSecret }}
+- {name: http-tls, secret: {secretName: {{ quote . }}}}
+{{- end }}
+- name: secrets
+  secret:
+    secretName: {{ .root.Values.secret | quote }}
+    items: [{key: cluster.secret, path: cluster.secret}, {key: http.password, path: http.password}]
+{{- end }}
+
+{{/* This takes the chart's context. It changes whenever an upgrade replaces any node's pod. */}}
+{{- define "spotkv.nodePodsHash" -}}
+{{- $spot := include "spotkv.node" (dict "root" . "role" "spot" "own" .Values.spot) }}
+{{- $onDemand := include "spotkv.node" (dict "root" . "role" "on-demand" "own" .Values.onDemand) }}
+{{- print $spot $onDemand | sha256sum }}
+{{- end }}
+
+{{/* This takes a number of GiB, and spells it as the API server stores it. */}}
+{{- define "spotkv.gibibytes" -}}
+{{ if mod . 1024 }}{{ int . }}Gi{{ else }}{{ div . 1024 }}Ti{{ end }}
 {{- end }}

@@ -12,14 +12,15 @@ spec:
       matchLabels: {kubernetes.io/metadata.name: {{ quote .Release.Namespace }}}
     resourceRules:
       - {apiGroups: [apps], apiVersions: [v1], operations: [UPDATE], resources: [deployments, deployments/scale], resourceNames: [{{ .Release.Name }}-spot]}
+      - {apiGroups: [apps], apiVersions: [v1], operations: [UPDATE], resources: [statefulsets, statefulsets/scale], resourceNames: [{{ .Release.Name }}-on-demand]}
   matchConditions:
     - name: a-cut
       expression: object.?spec.?replicas.orValue(0) < oldObject.?spec.?replicas.orValue(0)
   validations:
     - expression: object.?spec.?replicas.orValue(0) == oldObject.spec.replicas - 1
-      message: Lower spot.replicas by one, and run `spotkv wait` each time. Kubernetes stops all surplus pods at once, and their data goes with them.
+      message: Lower the replicas by one, and run `spotkv wait` each time. Kubernetes stops all surplus pods at once, and their data goes with them.
     - expression: oldObject.?status.?replicas.orValue(0) <= oldObject.spec.replicas && !has(params.metadata.deletionTimestamp)
-      message: A node's pod is still leaving. Lower spot.replicas once it has gone, and `spotkv wait` has passed.
+      message: A node's pod is still leaving. Lower the replicas once it has gone, and `spotkv wait` has passed.
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

@@ -4,6 +4,7 @@ kind: Deployment
 metadata:
   name: {{ .Release.Name }}-spot
   labels: {{- include "spotkv.labels" $it | nindent 4 }}
+  annotations: {spotkv/node-pods: {{ include "spotkv.nodePodsHash" . | quote }}}
 spec:
   replicas: {{ int .Values.spot.replicas }}
   # One goes at a time, and its successor is ready once the cluster can spare the next.

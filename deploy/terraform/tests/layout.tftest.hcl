@@ -1,4 +1,6 @@
+# These only plan, since a test could not destroy the seeds afterwards. test/deploy/module_edits.py applies the module.
 mock_provider "aws" {
+  override_during = plan
   mock_resource "aws_network_interface" {
     defaults = { private_ip = "10.0.0.9" }
   }
@@ -23,9 +25,18 @@ variables {
 }
 
 run "defaults" {
+  command = plan
   assert {
-    condition     = length(aws_autoscaling_group.pool) == 9 && endswith(output.founding_command, "--machines 23")
-    error_message = "There should be nine pools of two, and five seeds."
+    condition     = length(aws_autoscaling_group.pool) == 9 && endswith(output.founding_command, "--machines 17")
+    error_message = "There should be nine pools of two and five seeds, and the founding should do without three pools."
+  }
+  assert {
+    condition     = alltrue(aws_instance.seed[*].disable_api_termination)
+    error_message = "AWS itself must refuse to end a seed."
+  }
+  assert {
+    condition     = aws_lb.gateways.enable_cross_zone_load_balancing
+    error_message = "With one gateway in a zone, its clients need those of the others."
   }
   assert {
     condition     = !strcontains("${aws_iam_role_policy.machine["gateway"].policy}${base64decode(aws_launch_template.gateway.user_data)}", "cluster.secret")
@@ -46,6 +57,7 @@ run "defaults" {
 }
 
 run "tls" {
+  command = plan
   assert {
     condition = alltrue([for file in ["tls.key", "tls.crt", "http.key", "http.crt"] :
     strcontains(base64decode(aws_launch_template.gateway.user_data), "/etc/spotkv/${file}") && strcontains(aws_iam_role_policy.machine["gateway"].policy, file)])
@@ -62,6 +74,7 @@ run "tls" {
 }
 
 run "plaintext" {
+  command = plan
   variables {
     tls = false
   }
@@ -71,38 +84,30 @@ run "plaintext" {
   }
 }
 
-run "dropping_a_type_with_machines" {
+run "one_more_setting" {
   command = plan
   variables {
-    spot_types = ["m6gd.large", "m7gd.large"]
-  }
-  override_data {
-    target = data.aws_autoscaling_groups.existing
-    values = { names = ["spotkv-m6gd.large-0", "spotkv-r6gd.large-0"] }
-  }
-  override_data {
-    target = data.aws_autoscaling_group.dropped
-    values = { desired_capacity = 2 }
-  }
-  expect_failures = [data.aws_autoscaling_group.dropped]
-}
-
-run "dropping_an_emptied_type" {
-  command = plan
-  variables {
-    spot_types = ["m6gd.large", "m7gd.large"]
-  }
-  override_data {
-    target = data.aws_autoscaling_groups.existing
-    values = { names = ["spotkv-gateways", "spotkv-m6gd.large-0", "spotkv-r6gd.large-0", "spotkv-other-r6gd.large-0"] }
-  }
-  override_data {
-    target = data.aws_autoscaling_group.dropped
-    values = { desired_capacity = 0 }
+    node_settings = { mtu = 9001, link-mbit = null }
   }
   assert {
-    condition     = keys(data.aws_autoscaling_group.dropped) == ["spotkv-r6gd.large-0"]
-    error_message = "Only this cluster's dropped pools count."
+    condition     = local.node_settings == { memory-mb = "3072", mtu = "9001" }
+    error_message = "A default stays, unless it is set to null."
+  }
+}
+
+run "backups" {
+  command = plan
+  variables {
+    backups = { bucket = "shop", kms_key_arn = "the-key" }
+  }
+  assert {
+    condition = alltrue([for words in ["--to=s3://shop/spotkv --every=6h --keep=28", "--s3-kms-key=the-key", "--http-tls-key=", "--now spotkv-backup"] :
+    strcontains(base64decode(aws_launch_template.backups["backup"].user_data), words)])
+    error_message = "The machine should take encrypted backups, and serve its metrics over TLS."
+  }
+  assert {
+    condition     = strcontains(aws_iam_role_policy.backups["backup"].policy, "shop/spotkv/*") && !strcontains(aws_iam_role_policy.machine["node"].policy, "shop")
+    error_message = "Only that machine may use the bucket."
   }
 }
 
