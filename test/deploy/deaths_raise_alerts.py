@@ -36,7 +36,7 @@ def story():
 
     def start_backups():
         fleet.start("backup", "backup", "--seed", fleet.addresses(fleet.awake()), "--to", "s3://shop/all", *bucket.flags,
-                    "--every", "5s", "--keep", 2, "--http", http["backup"])
+                    "--every", "10s", "--keep", 2, "--http", http["backup"])
 
     def job(name, path, prefix):
         targets = [address for process, address in http.items() if process.startswith(prefix)]
@@ -88,6 +88,7 @@ def story():
 
     fleet.kill("od1", "od2")
     raises("the death of two seeds", "OnDemandLost")
+    need(within(PATIENCE, fleet.healthy), "the shards were not repaired")  # so that the next deaths stop none
     fleet.kill("n0", "n1")
     raises("the death of two spot machines", "FewPools", "PoolShort")
     fleet.kill("n2", "n3", "n4")
