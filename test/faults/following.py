@@ -84,7 +84,7 @@ class Follower:
         return self
 
     def said(self):
-        with open(self.fleet.path(self.name + ".log")) as log:
+        with open(self.fleet.path(self.name + ".log"), errors="replace") as log:
             return log.read()
 
     def lags(self):
