@@ -83,3 +83,18 @@ func TestMessageOrderMutant(t *testing.T) {
 	simulated("TestAConnectionsMessagesKeepTheirOrderThroughAFailover", "came out of order").
 		catch(t, edit{"redis/pubsub/order.go", "r.caughtUp >= r.call ||", "r.caughtUp > 0 ||"})
 }
+
+// TestLookbackMutants plants bugs in the messages that overtake a subscription.
+func TestLookbackMutants(t *testing.T) {
+	t.Parallel()
+	const joining, comers, early = "redis/pubsub/joining.go", "TestNoSubscriberGetsAMessageThatWasAnsweredBeforeItsSubscribe", "from before its SUBSCRIBE"
+	t.Run("a subscription that looks older than it is", func(t *testing.T) {
+		simulated(comers, early).catch(t, edit{joining, "age := now - s.came", "age := now - s.came + 20*time.Millisecond"})
+	})
+	t.Run("a joiner that gets only its first message", func(t *testing.T) {
+		simulated(comers, "missed a message").catch(t, edit{joining, "m.from != 0 && m.from <= message.Number", "m.from == message.Number"})
+	})
+	t.Run("a suspend that ages no message", func(t *testing.T) {
+		simulated("TestASuspendedLeaderGivesNoSubscriberAnOldMessage", early).catch(t, edit{"core/replica/serve/publications.go", "s.total += lost + time.Millisecond", "s.total = 0"})
+	})
+}

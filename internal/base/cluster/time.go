@@ -50,4 +50,6 @@ type Moment struct {
 	Unsure bool
 	// Scales turn Time into that of a shard's lifetimes.
 	Scales Scales
+	// Wall is the machine's own wall clock.
+	Wall Millis
 }

@@ -115,7 +115,7 @@ func (c *census) spreadTime() {
 	c.roster.Rescale(trails)
 	c.out.Header.Wall, c.out.Header.Unsure = c.time, !c.clock.Sure()
 	if c.host != nil {
-		t := cluster.Moment{Time: c.clock.Time() + trails, Unsure: !c.clock.Sure(), Scales: c.cells.scales}
+		t := cluster.Moment{Time: c.clock.Time() + trails, Unsure: !c.clock.Sure(), Scales: c.cells.scales, Wall: c.now.Wall}
 		t.Lead = c.clock.Lead() - trails
 		c.host.Advance(c.now.Mono, t)
 	}

@@ -121,18 +121,6 @@ func TestAScriptsMessageDoesNotOvertakeASubscribeAtItsGateway(t *testing.T) {
 	}
 }
 
-func TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway(t *testing.T) {
-	var heard int64
-	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
-		sub := dialSlow().block("subscribe result")
-		heard = dial().do("publish", "result", "done").Int
-		sub.expect("*[$subscribe $result 1]")
-	})
-	if heard == 0 {
-		t.Skip("expected to fail: the message missed the subscriber (journal/bugs/changes-of-subscriptions-queue.md)")
-	}
-}
-
 func TestAScriptAcrossShardsCountsASubscriberAfterAnOutage(t *testing.T) {
 	far := &severable{Cluster: commandtest.NewCluster(4)}
 	for _, r := range far.Map().Ranges() {

@@ -2,12 +2,14 @@ package detsim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -185,6 +187,83 @@ func TestAConnectionsMessagesKeepTheirOrderThroughTheirGatewaysPause(t *testing.
 		resume()
 		if s.pass(5 * time.Second); len(got) != 10 || !slices.IsSorted(got) {
 			t.Errorf("it got %v", got)
+		}
+	})
+}
+
+// A publisher awaits each reply. Subscribers of the other gateway come and go, each to two channels in turn, while leaders and that gateway pause.
+func TestNoSubscriberGetsAMessageThatWasAnsweredBeforeItsSubscribe(t *testing.T) {
+	inIdleDepot(t, 2, func(s *depot) {
+		sent, answered, uncounted, overtaking, publisher := 0, 0, map[int]bool{}, 0, s.newCaller(0)
+		failed := map[int]bool{}
+		var publish, subscribe func()
+		publish = func() {
+			sent++
+			publisher.do(fmt.Sprint("publish {room}", sent%2, " ", sent), func(v resp.Value) {
+				answered, uncounted[sent], failed[sent] = sent, v.Int == 0, v.Kind != resp.Integer
+				s.after(s.between(0, time.Millisecond), publish)
+			})
+		}
+		subscribe = func() {
+			c, last, before := s.newCaller(1), 0, [2]int{answered, math.MaxInt}
+			var lastOf [2]int
+			c.pushed = func(v resp.Value) {
+				n, _ := strconv.Atoi(string(v.Items[2].Text))
+				previous := lastOf[n%2]
+				switch {
+				case failed[n]:
+					return
+				case n <= before[n%2]:
+					fail("a subscriber got a message from before its SUBSCRIBE", "%d", n)
+				case n <= last:
+					fail("a connection's messages came out of order", "%d after %d", n, last)
+				case previous != 0 && n != previous+2 && !failed[previous+2]:
+					fail("a subscriber missed a message", "%d after %d", n, previous)
+				case uncounted[n]:
+					overtaking++
+				}
+				last, lastOf[n%2] = n, n
+			}
+			c.do("subscribe {room}0", func(resp.Value) {
+				before[1] = answered
+				c.do("subscribe {room}1", func(resp.Value) {
+					c.do("unsubscribe {room}0;unsubscribe {room}1", func(resp.Value) { s.after(s.between(0, 20*time.Millisecond), subscribe) })
+				})
+			})
+		}
+		publish()
+		subscribe()
+		for turn := range 12 {
+			s.pass(time.Second)
+			if leader := s.leader(cluster.ShardID(turn % 2)); leader != nil {
+				resume := [...]*process{leader.process, s.gateways[1].process}[turn%3/2].pause(false)
+				s.pass(s.between(0, time.Second))
+				resume()
+			}
+		}
+		if overtaking < 20 {
+			t.Errorf("only %d messages came that had overtaken a SUBSCRIBE", overtaking)
+		}
+	})
+}
+
+// The leader cannot be replaced meanwhile, and its monotonic clock takes the message for a moment old.
+func TestASuspendedLeaderGivesNoSubscriberAnOldMessage(t *testing.T) {
+	inIdleDepot(t, 1, func(s *depot) {
+		s.ask("publish news old")
+		var resumes []func()
+		for _, m := range s.voters(0) {
+			resumes = append(resumes, m.process.pause(true))
+		}
+		s.after(3*time.Second, func() {
+			for _, resume := range resumes {
+				resume()
+			}
+		})
+		s.pass(time.Second)
+		s.subscribed("subscribe news")
+		if s.pass(time.Second); s.heard > 0 {
+			fail("a subscriber got a message from before its SUBSCRIBE", "after a suspend")
 		}
 	})
 }

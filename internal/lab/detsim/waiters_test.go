@@ -365,7 +365,9 @@ type channel struct {
 
 // subscriber is one subscription, from its confirmation.
 type subscriber struct {
-	channel *channel
+	// answered counts the messages that were before its SUBSCRIBE.
+	answered int
+	channel  *channel
 	// until is when it asked to unsubscribe, or zero. Lost means that its connection broke.
 	from, until time.Duration
 	lost        bool
@@ -400,7 +402,7 @@ func (s *depot) publish(c *caller, ch *channel) {
 
 // subscribe keeps a subscription. A restless one ends and begins again.
 func (s *depot) subscribe(c *caller, ch *channel, command string, restless bool) {
-	sub := &subscriber{channel: ch}
+	sub := &subscriber{channel: ch, answered: len(ch.messages) - 1} // the last may be under way
 	again := func(v resp.Value) {
 		if c.pushed = nil; v.Err() != nil && string(v.Text) != "LOST" {
 			fail("a command got an unexpected error", "%s: %v", command, v)
@@ -444,6 +446,9 @@ func (s *depot) checkMessages() {
 				fail("a subscriber got other messages than were saved", "%s: %v of %v", ch.name, sub.got, saved)
 			}
 			for n, m := range ch.messages {
+				if n < sub.answered && m.saved && slices.Contains(sub.got, fmt.Sprint(n)) {
+					fail("a subscriber got a message from before its SUBSCRIBE", "%s: %d is in %v", ch.name, n, sub.got)
+				}
 				ended := sub.until != 0 && (n+1 == len(ch.messages) || ch.messages[n+1].at > sub.until)
 				if m.saved && m.at > sub.from && !ended && !sub.lost && !slices.Contains(sub.got, fmt.Sprint(n)) {
 					fail("a subscriber missed a message", "%s: %d is not in %v", ch.name, n, sub.got)

@@ -73,7 +73,10 @@ func publish(kind TopicKind) func(*request, Args) error {
 			return ErrTopicSize
 		}
 		e := openExchange(x, cluster.Hash(tag))
-		_ = x.integer(e.publish(Message{Kind: kind, Channel: args[1], Payload: args[2], Turn: lookup(args[0]).turnIn(args)}))
+		if err := e.notePublication(); err != nil {
+			return err
+		}
+		_ = x.integer(e.publish(Message{Kind: kind, Channel: args[1], Payload: args[2], Turn: lookup(args[0]).turnIn(args)}, true))
 		return e.commit()
 	}
 }

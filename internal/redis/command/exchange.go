@@ -16,7 +16,7 @@ import (
 //
 //	channels   a hash from each channel to its audience: the gateways that listen, with their counts of subscribers
 //	patterns   the same for patterns, in one row
-//	log        a list of the latest messages that had an audience
+//	log        a list of the latest messages, also those that had no audience
 //	bells      one for each Listener, with the number of its latest message. Each message names the one before, for each of its listeners
 //	sources    one for each shard that sends its keyspace events here, with how far those have come
 //	drops      a row that is written whenever one of those shards had to drop events
@@ -79,19 +79,19 @@ type Message struct {
 	Channel, Payload []byte
 	// Turn may be empty.
 	Turn Turn
+	// Unaddressed means that a listener gets it only for a Lookback.
+	Unaddressed bool
 }
 
-func (m *Message) append(dst []byte, withTurn bool) []byte {
-	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendUints(dst, m.Number, uint64(m.Kind)), m.Channel), m.Payload)
-	if withTurn {
-		dst = codec.AppendBytes(dst, m.Turn)
-	}
-	return dst
+func (m *Message) append(dst []byte) []byte {
+	dst = codec.AppendUints(dst, m.Number, uint64(m.Kind))
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, m.Channel), m.Payload), m.Turn)
 }
 
-func readMessage(r *codec.Reader, withTurn bool) Message {
-	m := Message{r.Uint(), TopicKind(r.Uint()), r.Bytes(), r.Bytes(), nil}
-	if withTurn && r.More() {
+// readMessage allows for an element of a log that an earlier release has written without a Turn.
+func readMessage(r *codec.Reader) Message {
+	m := Message{Number: r.Uint(), Kind: TopicKind(r.Uint()), Channel: r.Bytes(), Payload: r.Bytes()}
+	if r.More() {
 		m.Turn = r.Bytes()
 	}
 	return m
@@ -106,7 +106,7 @@ type logged struct {
 
 func readLogged(element []byte) logged {
 	r := codec.NewReader(element)
-	return logged{cluster.Millis(r.Uint()), r.Bytes(), readMessage(&r, true)}
+	return logged{cluster.Millis(r.Uint()), r.Bytes(), readMessage(&r)}
 }
 
 // exchange is one that a command has opened. Its changes count once commit is called.
@@ -140,25 +140,6 @@ func bellIn(h head) *bell {
 
 func (h *head) isBell() bool { return h.inExchange() && h.name[1] == ofBell }
 
-// completeBells gives those among a transaction's changes the rest of their payloads. A gateway of release 92107043 writes only the first number.
-func (s *staged) completeBells(x *request) {
-	rest := func(payload []byte) []byte {
-		_, n := binary.Uvarint(payload)
-		return payload[max(n, 0):]
-	}
-	for i := range s.changes {
-		c := &s.changes[i]
-		if h := parseHead(c.Key); !h.isBell() || c.Value == nil {
-			continue
-		}
-		before, _ := x.Tx.Get(c.Key)
-		old, _ := decodeRecord(before)
-		if rec, ok := decodeRecord(c.Value); ok && len(rest(rec.payload)) == 0 {
-			s.amend(c, rec.valueWith(slices.Concat(rec.payload, rest(old.payload))))
-		}
-	}
-}
-
 func openExchange(x *request, hash uint64) *exchange {
 	e := &exchange{x: x, hash: hash}
 	e.channels, e.log, e.patterns = x.collectionOf(new(e.load(ofChannels)), hashKind), x.collectionOf(new(e.load(ofLog)), listKind), e.load(ofPatterns)
@@ -191,8 +172,8 @@ func (e *exchange) eachPattern(yield func(pattern []byte, a audience) bool) {
 	}
 }
 
-// publish returns how many subscribers a message has. With none, it stores nothing.
-func (e *exchange) publish(m Message) (subscribers int64) {
+// publish returns how many subscribers a message has. With none, it is stored only if it is to be kept for a later one.
+func (e *exchange) publish(m Message, keep bool) (subscribers int64) {
 	direct, _ := e.channels.get(append([]byte{byte(m.Kind)}, m.Channel...))
 	to := audience(slices.Clip(direct))
 	e.x.work += len(e.patterns.payload) / workBytes
@@ -201,7 +182,7 @@ func (e *exchange) publish(m Message) (subscribers int64) {
 			to = append(to, a...)
 		}
 	}
-	if len(to) == 0 {
+	if len(to) == 0 && !keep {
 		return 0
 	}
 	m.Number, e.x.work = e.latest()+1, e.x.work+len(to)/sliceBytes
@@ -211,17 +192,17 @@ func (e *exchange) publish(m Message) (subscribers int64) {
 			previous, b.latest, b.changed = previous.with(l, b.latest), m.Number, true
 		}
 	}
-	if previous != nil {
+	if previous != nil || keep {
 		if m.Number%trimEvery == 0 || e.log.bytes > MaxLogBytes {
 			e.trim(e.x.Now.Add(-MessageLife))
 		}
-		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous), len(m.Turn) > 0), right)
+		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), right)
 	}
 	subscribers, _, _ = e.count(to)
 	return subscribers
 }
 
-// latest returns the number of the last message. Trimming leaves that one, and the log outlives every bell.
+// latest returns the number of the last message. Trimming leaves that one, and the log outlives every bell that names a message.
 func (e *exchange) latest() uint64 {
 	if e.log.ordered() == 0 {
 		return 0
@@ -247,11 +228,15 @@ func (e *exchange) trim(before cluster.Millis) {
 	}
 }
 
-// outlast reports whether a head had to be given more time, to outlive every bell.
+// outlast reports whether a head had to be given more time, to outlive the bells. A message without an audience has met none.
 func (e *exchange) outlast(h *head) bool {
-	short := h.expiry <= e.x.Now.Add(bellLife)
+	life := bellLife
+	if len(e.bells) == 0 {
+		life = MessageLife / 2
+	}
+	short := h.expiry <= e.x.Now.Add(life)
 	if short {
-		h.expiry = e.x.Now.Add(2 * bellLife)
+		h.expiry = e.x.Now.Add(2 * life)
 	}
 	return short
 }

@@ -82,17 +82,15 @@ func TestWhatADeadGatewayHasLeftAtAnExchangeGoes(t *testing.T) {
 	}
 }
 
-func TestOnlyAListenerThatAsksGetsAMessagesTurn(t *testing.T) {
+func TestMessagesWithoutAnAudienceAreSoonSwept(t *testing.T) {
 	s := newShard(t)
-	tuning, publish := s.listenTo(1, "a"), command.Words("publish", "a", "x")
-	var publisher command.Publisher
-	for range 2 {
-		s.Evaluate(s.now, true, command.Body(publisher.WithTurn(command.Lookup(publish[0]), publish, 7, 0)))
+	for i := range 100 {
+		s.expect("0", "spublish", fmt.Sprint("room", i%10), strings.Repeat("x", 1000))
 	}
-	for _, tuning.Checked = range []bool{false, true} {
-		got := s.newsOf(false, tuning.HearBody()).Messages
-		if len(got) != 2 || string(got[1].Payload) != "x" || (len(got[1].Turn) > 0) != tuning.Checked {
-			t.Errorf("checked %t: got %v", tuning.Checked, got)
-		}
+	for range 2 {
+		s.Sweep(s.now.Add(command.MessageLife), nil, 1000)
+	}
+	if s.Bytes != 0 {
+		t.Errorf("%d bytes are left", s.Bytes)
 	}
 }

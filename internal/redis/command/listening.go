@@ -2,14 +2,14 @@ package command
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
-// This file is what a gateway asks of an exchange. The first argument of each command begins with a Tuning. A second has its Serial.
+// This file is what a gateway asks of an exchange. The first argument of each command begins with a Tuning. A second has its Serial and Lookback.
 
 const (
 	// hearBytes is about the most that one read of messages returns, unless the first is larger.
@@ -24,10 +24,10 @@ type Tuning struct {
 	Listener Listener
 	// Heard is the number of the last message that it has.
 	Heard uint64
-	// Checked asks for the News' Serial and Dropped, and each message's Turn.
-	Checked bool
 	// Serial is that of the News after its last write, or zero if it relies on none.
 	Serial uint64
+	// Lookback may be nil. It needs cluster.Format8.
+	Lookback *Lookback
 }
 
 // Interest is how many of a gateway's clients subscribe to a topic.
@@ -47,7 +47,11 @@ type News struct {
 	Messages []Message
 	// Serial rises with each of the listener's writes. Dropped changes whenever keyspace events were lost, and is zero long after.
 	Serial, Dropped uint64
-	checked         bool
+
+	// LookedBack means that the rest is set. End is the number of the exchange's last message, and Messages has all that are wanted up to Through.
+	LookedBack   bool
+	End, Through uint64
+	Ages         []Age
 }
 
 func (t Tuning) encode() []byte {
@@ -55,18 +59,20 @@ func (t Tuning) encode() []byte {
 }
 
 func (t Tuning) body(name string, first []byte) []byte {
-	args := Args{[]byte(name), first}
-	if t.Checked {
-		args = append(args, codec.AppendUints(nil, t.Serial))
+	second := codec.AppendUints(nil, t.Serial)
+	if back := t.Lookback; back != nil {
+		second = codec.AppendUints(second, back.After, codec.Flag(back.All), uint64(back.Within))
 	}
-	return Body(args)
+	return Body(Args{[]byte(name), first, second})
 }
 
 // readTuning takes a reader of a command's first argument.
 func readTuning(r *codec.Reader, args Args) Tuning {
-	t := Tuning{Exchange: r.Uint(), Listener: Listener(r.Uint()), Heard: r.Uint(), Checked: len(args) > 2}
-	if t.Checked {
-		t.Serial, _ = binary.Uvarint(args[2])
+	t := Tuning{Exchange: r.Uint(), Listener: Listener(r.Uint()), Heard: r.Uint()}
+	second := codec.NewReader(slices.Concat(args[2:]...))
+	t.Serial = second.Uint()
+	if second.More() {
+		t.Lookback = &Lookback{second.Uint(), second.Bool(), time.Duration(second.Uint())}
 	}
 	return t
 }
@@ -74,11 +80,10 @@ func readTuning(r *codec.Reader, args Args) Tuning {
 // newsFor begins an answer. An exchange that was recovered from an older copy may lack a listener's last writes.
 func (e *exchange) newsFor(t Tuning) News {
 	b := e.bellOf(t.Listener)
-	n := News{Whole: b.exists() && b.latest >= t.Heard && b.serial >= t.Serial, Latest: b.latest, checked: t.Checked}
-	if t.Checked {
-		n.Dropped = e.load(ofDrops).stamp
+	return News{
+		Whole: b.exists() && b.latest >= t.Heard && b.serial >= t.Serial, Latest: b.latest, Dropped: e.load(ofDrops).stamp,
+		LookedBack: t.Lookback != nil, End: e.latest(),
 	}
-	return n
 }
 
 // WatchBody returns a watch for a message after Heard.
@@ -96,17 +101,26 @@ func (t Tuning) ListenBody(interests []Interest, stays bool) []byte {
 	return t.body("_listen", b)
 }
 
+// These are the flags that encoded News begins with. Release 0.9 needs hasSerial.
+const isWhole, hasSerial, hasLookback = 1, 2, 4
+
 func (n *News) encode() []byte {
-	b := codec.AppendUints(nil, codec.Flag(n.Whole)|codec.Flag(n.checked)<<1, n.Latest)
-	if n.checked {
-		b = codec.AppendUints(b, n.Serial, n.Dropped)
-	}
-	b = codec.AppendUints(b, uint64(len(n.Refused)))
+	flags := isWhole*codec.Flag(n.Whole) | hasSerial | hasLookback*codec.Flag(n.LookedBack)
+	b := codec.AppendUints(nil, flags, n.Latest, n.Serial, n.Dropped, uint64(len(n.Refused)))
 	for _, at := range n.Refused {
 		b = codec.AppendUints(b, uint64(at))
 	}
+	if n.LookedBack {
+		b = codec.AppendUints(b, n.End, n.Through, uint64(len(n.Ages)))
+		for _, a := range n.Ages {
+			b = codec.AppendUints(b, a.Number, codec.Signed(int64(a.Age)))
+		}
+	}
 	for i := range n.Messages {
-		b = n.Messages[i].append(b, n.checked)
+		b = n.Messages[i].append(b)
+		if n.LookedBack {
+			b = codec.AppendUints(b, codec.Flag(n.Messages[i].Unaddressed))
+		}
 	}
 	return b
 }
@@ -119,15 +133,20 @@ func ReadNews(reply []byte) (News, error) {
 	}
 	r := codec.NewReader(v.Text)
 	flags := r.Uint()
-	n := News{Whole: flags&1 != 0, checked: flags&2 != 0, Latest: r.Uint()}
-	if n.checked {
-		n.Serial, n.Dropped = r.Uint(), r.Uint()
-	}
+	n := News{Whole: flags&isWhole != 0, LookedBack: flags&hasLookback != 0, Latest: r.Uint(), Serial: r.Uint(), Dropped: r.Uint()}
 	for range r.Count(1) {
 		n.Refused = append(n.Refused, int(r.Uint()))
 	}
+	if n.LookedBack {
+		n.End, n.Through = r.Uint(), r.Uint()
+		for range r.Count(2) {
+			n.Ages = append(n.Ages, Age{r.Uint(), time.Duration(r.Int())})
+		}
+	}
 	for r.More() {
-		n.Messages = append(n.Messages, readMessage(&r, n.checked))
+		m := readMessage(&r)
+		m.Unaddressed = n.LookedBack && r.Bool()
+		n.Messages = append(n.Messages, m)
 	}
 	return n, r.Err()
 }
@@ -141,24 +160,43 @@ func rung(x *request, args Args) error {
 	return cmp.Or(e.err, x.boolean(!b.exists() || b.latest != t.Heard))
 }
 
-// hear is "_hear". It goes back from the listener's latest message, and so reads no other's.
+// hear is "_hear". It goes back from the listener's latest message, and so reads no other's, unless it looks back.
 func hear(x *request, args Args) error {
 	r := codec.NewReader(args[1])
 	t := readTuning(&r, args)
 	e := openExchange(x, t.Exchange)
-	b := e.bellOf(t.Listener)
-	news, size, last := e.newsFor(t), 0, e.latest()
-	number, gone := b.latest, last-uint64(e.log.ordered())
-	for number > max(t.Heard, gone) && number <= last && e.log.err() == nil {
-		e.log.each(0, int(number-gone), true, func(element []byte) bool {
+	news, size := e.newsFor(t), 0
+	gone := news.End - uint64(e.log.ordered())
+	var allAfter uint64
+	news.Ages, allAfter = e.lookBack(t.Lookback)
+	if t.Lookback != nil && t.Lookback.All && allAfter < gone {
+		news.Whole = false
+	}
+	// number is the listener's next message on the way back, and next is that of any kind.
+	number, next := news.Latest, news.End
+	wanted := func() bool {
+		if next <= allAfter {
+			next = number
+		}
+		return next > gone && next <= news.End && (next > allAfter || number > t.Heard)
+	}
+	news.Through = news.End
+	for wanted() && e.log.err() == nil {
+		e.log.each(0, int(next-gone), true, func(element []byte) bool {
 			m := readLogged(element)
-			if m.Number <= number {
-				news.Messages, size, number = append(news.Messages, m.Message), size+m.size(), m.previous.of(t.Listener)
+			if m.Number <= next {
+				m.Unaddressed = m.Number != number || number <= t.Heard
+				if !m.Unaddressed {
+					number = m.previous.of(t.Listener)
+				}
+				news.Messages, size = append(news.Messages, m.Message), size+m.size()
+				next = min(next, m.Number) - 1
 			}
 			for size > hearBytes && len(news.Messages) > 1 {
+				news.Through = news.Messages[0].Number - 1
 				news.Messages, size = news.Messages[1:], size-news.Messages[0].size()
 			}
-			return number > t.Heard && m.Number-number <= seekAfter
+			return wanted() && m.Number-next <= seekAfter
 		})
 	}
 	if err := cmp.Or(e.err, e.log.err(), x.holding(size)); err != nil {
@@ -180,7 +218,7 @@ func listen(x *request, args Args) error {
 	e := openExchange(x, t.Exchange)
 	b := e.bellOf(t.Listener)
 	news := e.newsFor(t)
-	if t.Checked && (news.Whole || t.Serial == 0) { // otherwise the gap shows again, in case this reply is lost
+	if news.Whole || t.Serial == 0 { // otherwise the gap shows again, in case this reply is lost
 		news.Serial = b.serial + 1
 	}
 	b.serial, b.dead = news.Serial, false

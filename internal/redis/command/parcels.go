@@ -100,10 +100,10 @@ func (e *exchange) publishEvent(r *codec.Reader) {
 	}
 	e.x.work += 1 + len(e.patterns.payload)*len(key)/workBytes // a match counts nothing for a short pattern
 	if kinds&byKey != 0 {
-		e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name})
+		e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name}, false)
 	}
 	if kinds&byEvent != 0 {
-		e.publish(Message{Channel: fmt.Appendf(nil, "__keyevent@%d__:%s", db, name), Payload: key})
+		e.publish(Message{Channel: fmt.Appendf(nil, "__keyevent@%d__:%s", db, name), Payload: key}, false)
 	}
 }
 

@@ -156,7 +156,9 @@ func (x *request) stage(args Args) error {
 	if err := s.doubtTokens(x); err != nil {
 		return err
 	}
-	s.completeBells(x)
+	if err := s.notePublications(x); err != nil {
+		return err
+	}
 	s.restamp(x)
 	if x.sharing.staged, err = s.encode(); err != nil {
 		return err

@@ -49,8 +49,6 @@ type input struct {
 	// came is how the reader's latest input did.
 	came Arrival
 	flow flow
-	// emptyAt is when a read was last asked for that found the socket empty.
-	emptyAt time.Duration
 	// opens means that the reader's next input begins a volley.
 	opens bool
 	// streaming means that a read has filled its buffer since the commands were last sent.
@@ -102,9 +100,6 @@ func (c *Conn) Receive(n int, a Arrival) {
 	in, p := &c.in, &c.pipe
 	// Input that waited to be accepted, or while a thread was asking for it, shows that the gateway stood still.
 	stoodStill := a.From == 0 || a.At-in.lentAt > p.shared.WriteHold
-	if a.Gap && a.From != 0 {
-		in.emptyAt = in.lentAt
-	}
 	ahead := in.ahead
 	if in.ahead, in.lentAt, p.sight.checked = nil, 0, a.At; in.over {
 		return

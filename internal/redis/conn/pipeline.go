@@ -116,6 +116,8 @@ type pipeline struct {
 	in     *input
 	// at is a place in the input that is not after the ops being added.
 	at uint64
+	// answeredAt is when an op was last answered.
+	answeredAt time.Duration
 
 	probe    probe
 	sight    sight
@@ -335,6 +337,7 @@ func (p *pipeline) advance() {
 		}
 		p.charge(-o.bytes())
 		p.ops.PopFront()
+		p.answeredAt = p.now
 		*o = op{}
 		keep(&p.spareOps, o)
 	}

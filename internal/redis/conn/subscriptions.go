@@ -77,7 +77,7 @@ func subscribe(kind command.TopicKind) handler {
 			var begun *pubsub.Change
 			err := c.permit(command.Lookup(args[0]), args) // its rights may have changed while it waited
 			if err == nil {
-				begun, err = m.Subscribe(topicsOf(kind, args[1:]), c.recallOf)
+				begun, err = m.Subscribe(topicsOf(kind, args[1:]), c.subscribingSince())
 			}
 			if c.conclude(args, nil, err); err == nil {
 				c.track(begun, args)
@@ -85,6 +85,17 @@ func subscribe(kind command.TopicKind) handler {
 		})
 		return nil, nil
 	}
+}
+
+// kernelTick is more than the error in Traffic.Quiet.
+const kernelTick = 20 * time.Millisecond
+
+// subscribingSince returns a time by which the command in hand had reached the socket, and those before it were answered.
+// That is now, unless the gateway has stood still.
+func (c *session) subscribingSince() time.Duration {
+	quiet := c.pipe.host.Traffic().Quiet
+	now := c.shared.Mono()
+	return min(max(now-quiet, c.pipe.answeredAt)+kernelTick, now)
 }
 
 // unsubscribe returns UNSUBSCRIBE or one of its kin. It waits likewise, since only its shards can say that no message is missing.

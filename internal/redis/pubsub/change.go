@@ -2,6 +2,7 @@ package pubsub
 
 import (
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -21,8 +22,8 @@ type Change struct {
 	ready int
 }
 
-// Subscribe begins to add topics. Recall returns nil for most: see recall.go.
-func (s *Subscriber) Subscribe(topics []command.Topic, recall func(command.Topic) *Recall) (*Change, error) {
+// Subscribe begins to add topics, for a client that had asked for them by some time.
+func (s *Subscriber) Subscribe(topics []command.Topic, came time.Duration) (*Change, error) {
 	h := s.hub
 	h.mu.Lock()
 	defer h.unlock()
@@ -36,7 +37,7 @@ func (s *Subscriber) Subscribe(topics []command.Topic, recall func(command.Topic
 	for _, t := range topics {
 		if s.subscriptions[t] == nil {
 			s.subscriptions[t] = s.join(t)
-			s.subscriptions[t].recall = recall(t)
+			s.subscriptions[t].came = came
 		}
 		c.subs = append(c.subs, s.subscriptions[t])
 	}

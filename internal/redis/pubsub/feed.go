@@ -20,7 +20,7 @@ const (
 )
 
 // feed is the gateway as a listener at one exchange. It has one write or read under way at a time, and a watch beside that.
-// A change of subscriptions takes effect at its write's place among the messages. So a subscriber gets just those that counted it.
+// A change of subscriptions takes effect at its write's place among the messages. So a subscriber gets all that counted it, and some just before: see joining.go.
 type feed struct {
 	hub *Hub
 	command.Tuning
@@ -42,7 +42,7 @@ type feed struct {
 	renewAt time.Duration
 
 	sorting
-	recalls recalls
+	catchUp
 }
 
 // topic is one that subscribers have at one exchange.
@@ -63,6 +63,8 @@ type member struct {
 	topic *topic
 	at    *list.Element
 	stage stage
+	// from, unless it is zero, is the first message that it gets while it is joining.
+	from uint64
 }
 
 type stage uint8
@@ -77,12 +79,11 @@ const (
 // change is a member, and the stage that it leaves once the exchange knows.
 type change struct {
 	*member
-	from stage
+	in stage
 }
 
 func (s stage) counted() bool { return s == joining || s == active }
 func (s stage) moving() bool  { return s == joining || s == leaving }
-func (s stage) hears() bool   { return s == active || s == leaving }
 
 func (f *feed) join(m *member) {
 	t := f.topics[m.Topic]
@@ -98,6 +99,7 @@ func (f *feed) join(m *member) {
 	m.topic, m.at = t, t.members.PushBack(m)
 	m.subscriber.members[f]++
 	m.become(joining)
+	f.joiners = append(f.joiners, m)
 }
 
 func (m *member) become(next stage) {
@@ -126,7 +128,7 @@ func (m *member) become(next stage) {
 			delete(s.members, t.feed)
 		}
 		if len(t.moving) > 2*t.members.Len() { // or clients that come and go during an outage would pile up
-			t.moving = slices.DeleteFunc(t.moving, func(c change) bool { return c.stage != c.from })
+			t.moving = slices.DeleteFunc(t.moving, func(c change) bool { return c.stage != c.in })
 		}
 	}
 }
@@ -142,12 +144,11 @@ func (t *topic) count(by int) {
 // changeBytes keeps the topics that nobody has any more within the limit, until the exchange has been told.
 func (t *topic) changeBytes() int { return MemberBytes/2 + len(t.Name) }
 
-// hearers allows for any member to go meanwhile.
-func (t *topic) hearers() (members []*member) {
+// allMembers allows for any to go meanwhile.
+func (t *topic) allMembers() (members []*member) {
 	for e := t.members.Front(); e != nil; e = e.Next() {
-		if m, _ := e.Value.(*member); m.stage.hears() {
-			members = append(members, m)
-		}
+		m, _ := e.Value.(*member)
+		members = append(members, m)
 	}
 	return members
 }
@@ -158,7 +159,6 @@ func (f *feed) step() {
 	if f.busy || f.hub.feeds[f.Exchange] != f {
 		return
 	}
-	f.Checked = true
 	mustWrite := len(f.changed) > 0 || (f.known && (len(f.topics) == 0 || o.Mono() >= f.renewAt))
 	switch {
 	case f.known && (f.rung || f.needed > f.caughtUp) && (f.wrote || !mustWrite || len(f.saved) > 0):
@@ -180,12 +180,8 @@ func (f *feed) step() {
 
 // call hands a reply to take. It then calls end and takes a step, after a rest if there was no reply or take reports false.
 func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) {
-	f.callAt(f.Exchange, call, take, end)
-}
-
-func (f *feed) callAt(tag uint64, call router.Call, take func(reply []byte) bool, end func()) {
 	h := f.hub
-	call.Tag, call.Done = tag, func(r router.Result) {
+	call.Tag, call.Done = f.Exchange, func(r router.Result) {
 		h.mu.Lock()
 		defer h.unlock()
 		if r.Err == nil && take(r.Body) {
@@ -204,7 +200,7 @@ func (f *feed) callAt(tag uint64, call router.Call, take func(reply []byte) bool
 func (f *feed) read() {
 	f.busy, f.wrote = true, false
 	f.beginCall()
-	f.call(router.Call{Body: f.HearBody()}, func(reply []byte) bool {
+	f.call(router.Call{Body: f.HearBody(), AtLeader: f.Lookback != nil && len(f.joiners) > 0}, func(reply []byte) bool {
 		news, err := command.ReadNews(reply)
 		if err == nil {
 			f.take(&news)
@@ -243,6 +239,7 @@ func (f *feed) write() {
 			news.Whole, f.Heard, f.dropped = true, news.Latest, news.Dropped
 		}
 		f.saved, f.savedAfter, f.renewAt = slices.Concat(changes...), news.Latest, began+command.ListenEvery
+		f.savedEnd = news.End
 		f.take(&news)
 		f.known = true
 		return true
@@ -279,27 +276,49 @@ func (f *feed) take(news *command.News) {
 		f.cutOff(func(m *member) bool { return m.MayHaveEvents() })
 		f.dropped = news.Dropped
 	}
+	if news.End < f.seen.number || !news.Whole { // the log may have begun afresh
+		f.passed, f.seen = min(f.passed, f.Heard), logEnd{}
+		f.savedEnd = min(f.savedEnd, news.End)
+	}
+	f.forgetFormerJoiners()
+	f.placeJoiners(news.Ages)
 	f.settle()
 	f.hub.findOverdue()
+	if f.deliverAll(news) && news.LookedBack {
+		f.pass(news.Through)
+	}
+	latest := logEnd{news.End, f.calls, f.calledAt}
+	f.rung = f.Heard != news.Latest || (len(f.joiners) > 0 && f.passed < news.End)
+	if !f.rung {
+		f.noteCaughtUp(latest)
+	} else if news.LookedBack && f.passed >= f.seen.number && f.seen.call > f.caughtUp {
+		f.noteCaughtUp(f.seen)
+	}
+	f.seen = latest
+	f.hub.passOn()
+}
+
+// deliverAll reports false if some of the messages must be read again.
+func (f *feed) deliverAll(news *command.News) bool {
 	audiences := map[*topic][]*member{}
 	for _, m := range news.Messages {
-		f.deliver(m, audiences)
-		if f.Heard = m.Number; f.settle() {
-			clear(audiences)
+		if news.LookedBack && (!f.pass(m.Number-1) || (m.Number > f.seen.number && len(f.joiners) > 0)) {
+			return false
 		}
+		f.deliver(m, audiences)
+		if !m.Unaddressed {
+			f.Heard = m.Number
+		}
+		f.settle()
 	}
-	if f.rung = f.Heard != news.Latest; !f.rung {
-		f.caughtUp, f.caughtUpAt, f.lagging, f.overdue = f.calls, f.calledAt, false, false
-	}
-	f.stepRecalls()
-	f.hub.passOn()
+	return true
 }
 
 // allMembers yields them in no order.
 func (f *feed) allMembers(yield func(*member) bool) {
 	for _, t := range f.topics {
-		for e := t.members.Front(); e != nil; e = e.Next() {
-			if m, _ := e.Value.(*member); !yield(m) {
+		for _, m := range t.allMembers() {
+			if !yield(m) {
 				return
 			}
 		}
@@ -320,28 +339,26 @@ func (f *feed) cutOff(concerned func(*member) bool) {
 	}
 }
 
-// settle lets the saved changes take effect if their place has come, and reports whether there were any.
-func (f *feed) settle() bool {
-	if len(f.saved) == 0 || f.Heard < f.savedAfter {
-		return false
+// settle lets the saved changes take effect if their place has come.
+func (f *feed) settle() {
+	if len(f.saved) == 0 || f.Heard < f.savedAfter || (len(f.joiners) > 0 && f.passed < f.savedEnd) {
+		return
 	}
 	for _, c := range f.saved {
 		switch {
-		case c.stage != c.from:
+		case c.stage != c.in:
 		case c.stage == joining:
-			if c.become(active); c.recall != nil {
-				f.recalls.due = append(f.recalls.due, c.member)
-			}
+			c.become(active)
 		default:
 			c.become(gone)
 		}
 		f.forgetIfUnused(c.topic)
 	}
 	f.saved = nil
-	return true
+	f.forgetFormerJoiners()
 }
 
-// deliver keeps each topic's hearers in a map, for the next message.
+// deliver keeps each topic's members in a map, for the next message.
 func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 	heard.Channel, heard.Payload = bytes.Clone(heard.Channel), bytes.Clone(heard.Payload) // or one would pin its whole frame
 	m := &message{Message: heard}
@@ -350,13 +367,17 @@ func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 	var letters []Letter
 	post := func(t *topic) {
 		if audiences[t] == nil {
-			audiences[t] = t.hearers()
+			audiences[t] = t.allMembers()
 		}
 		letters = slices.Grow(letters, len(audiences[t]))
 		for _, to := range audiences[t] {
-			if s := to.subscriber; s.backlog > MaxBacklogBytes {
+			s, posting := to.subscriber, posting{t, m.Number}
+			switch {
+			case !to.hears(&m.Message) || (to.stage == joining && s.lastPosted == posting):
+			case s.backlog > MaxBacklogBytes:
 				s.cutOff()
-			} else if to.stage.hears() {
+			default:
+				s.lastPosted = posting
 				letters = append(letters, s.post(to, m))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -127,6 +128,16 @@ func (w *wait) concerns(s *Subscriber) bool {
 func (f *feed) beginCall() {
 	f.hub.lastCall++
 	f.calls, f.calledAt = f.hub.lastCall, f.hub.options.Mono()
+	f.forgetFormerJoiners()
+	if f.hub.options.Format() >= cluster.Format8 {
+		f.Lookback = f.lookback()
+	}
+}
+
+// noteCaughtUp is for a call that has left nothing to hear.
+func (f *feed) noteCaughtUp(at logEnd) {
+	f.caughtUp, f.caughtUpAt = at.call, at.calledAt
+	f.lagging, f.overdue = false, false
 }
 
 // readAnew has a feed make a call that has yet to begin.

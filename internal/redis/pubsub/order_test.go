@@ -25,7 +25,7 @@ func TestHeldMessagesTakeAboutWhatTheyCountFor(t *testing.T) {
 		After: func(time.Duration, func()) {}, Fence: func(uint64) func() { return func() {} }, SubscribedBytes: 1 << 20, UnreadBytes: 1 << 30,
 	})
 	s := h.NewSubscriber(func() {})
-	change, _ := s.Subscribe([]command.Topic{{Kind: command.Pattern, Name: "*"}}, func(command.Topic) *Recall { return nil })
+	change, _ := s.Subscribe([]command.Topic{{Kind: command.Pattern, Name: "*"}}, 0)
 	for i := range change.subs[0].members {
 		change.subs[0].members[i].become(active)
 	}

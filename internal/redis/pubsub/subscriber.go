@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -37,8 +38,8 @@ type Subscriber struct {
 	// members counts its own at each feed.
 	members map[*feed]int
 
-	// had are the digests of its latest messages of topics that have a Recall.
-	had []uint64
+	// lastPosted keeps a subscription that joins from getting what one to the same topic has just got as it leaves.
+	lastPosted posting
 
 	mail []Letter
 	// held is the mail that waits for its turn.
@@ -55,6 +56,12 @@ type Subscriber struct {
 	cut   atomic.Bool
 }
 
+// posting is a message's number, and the topic by which it came.
+type posting struct {
+	topic  *topic
+	number uint64
+}
+
 type subscription struct {
 	command.Topic
 	subscriber *Subscriber
@@ -65,9 +72,8 @@ type subscription struct {
 	// refused means that an exchange had no room for it.
 	confirmed, refused bool
 	endedBy            *Change
-	// recall may be nil. It is not needed once a message has been posted.
-	recall *Recall
-	posted bool
+	// came is no earlier than its client sent it.
+	came time.Duration
 }
 
 func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(s.Name)) }
@@ -210,7 +216,7 @@ func (s *Subscriber) post(to *member, m *message) Letter {
 		h.unread += m.bytes()
 	}
 	h.unread, s.backlog = h.unread+letterBytes, s.backlog+m.bytes()
-	to.letters, to.posted = to.letters+1, true
+	to.letters++
 	return Letter{&to.Topic, m, to}
 }
 
@@ -279,7 +285,6 @@ func (s *Subscriber) Take(fits func(bytes int) bool) (letters []Letter, more boo
 	}
 	letters = slices.Clone(s.mail[:n])
 	s.release(letters)
-	s.noteHad(letters)
 	s.mail = fifo.Drop(s.mail, n)
 	return letters, len(s.mail) > 0
 }

@@ -16,27 +16,6 @@ func withPayload(value []byte, change func(payload []byte) []byte) []byte {
 	return codec.AppendBytes(codec.AppendUints(nil, r.Uint(), r.Uint(), r.Uint()), change(bytes.Clone(r.Bytes())))
 }
 
-func TestABellThatAnOldGatewayStagesKeepsItsSerial(t *testing.T) {
-	s, tuning := newShard(t), command.Tuning{Listener: 1, Checked: true}
-	tuning.Serial = s.newsOf(true, tuning.ListenBody(nil, true)).Serial
-	var bell rows.Change
-	for row := range s.Rows.All {
-		if bytes.HasSuffix(row.Key, []byte("b\x00\x00\x00\x00\x00\x00\x00\x01")) {
-			bell = row
-		}
-	}
-	var share command.Share
-	share.Stage(stagedPut(bell.Key, withPayload(bell.Value, func(payload []byte) []byte { return payload[:1] })), 0)
-	if reply := s.Evaluate(s.now, true, share.PrepareBody(resp.RESP2)); s.Last.Prepared == nil {
-		t.Fatalf("the prepare got %q", reply)
-	}
-	s.notifying(s.Rows, nil, s.Last.Prepared.Commit)
-	if !s.newsOf(false, tuning.HearBody()).Whole {
-		t.Error("the listener is told of a gap")
-	}
-}
-
-// An old gateway would take what follows the error for the replies of its batch's next commands.
 func TestNoImageHasAWithheldReply(t *testing.T) {
 	s, row := newShard(t), command.TokenRow([]byte("token"), []byte("n"))
 	s.do("once", "token", "incrby", "n", "12345")

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// These tests are of messages that are published while a SUBSCRIBE is on its way to its exchange.
+
+func TestASubscriberGetsWhatIsPublishedOnceItsGatewayHasItsSubscribe(t *testing.T) {
+	for _, publish := range [][]string{
+		{"publish result new"},
+		{"multi", "set result new", "publish result new", "exec"},
+		{"multi", "once token", "set result new", "publish result new", "exec"},
+		{"eval redis.call('set',KEYS[1],1)return(redis.call('publish','result','new')) 1 result"},
+	} {
+		withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
+			dial().block("publish result old").expect("0")
+			sub := dialSlow().block("subscribe result")
+			time.Sleep(10 * time.Millisecond)
+			dial().block(publish...)
+			time.Sleep(2 * time.Second)
+			dial().block("publish result last").expect("1")
+			sub.expect("*[$subscribe $result 1]", "*[$message $result $new]", "*[$message $result $last]")
+		})
+	}
+}
+
+// Celery sends a task again under its id, and must not get the first run's result.
+func TestNoSlowCallGivesASubscriberAMessageFromBeforeItsSubscribe(t *testing.T) {
+	for _, slow := range []string{"_listen", "_hear", "_"} {
+		withSlowCalls(t, slow, func(uint64) time.Duration { return time.Second }, func(_ *testing.T, dial, dialSlow func() *peer) {
+			dial().block("set celery-task-meta-1 old", "publish celery-task-meta-1 old").expect("+OK", "0")
+			sub := dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
+			time.Sleep(10 * time.Second)
+			sub.block("ping").expect("*[$subscribe $celery-task-meta-1 1]", "*[$pong $]")
+		})
+	}
+}
+
+func TestASubscriberGetsNoMessageThatItHasPublishedJustBefore(t *testing.T) {
+	withSlowCalls(t, "publish", func(uint64) time.Duration { return time.Second }, func(_ *testing.T, _, dialSlow func() *peer) {
+		sub := dialSlow().block("publish news own", "subscribe news")
+		time.Sleep(5 * time.Second)
+		sub.block("ping").expect("0", "*[$subscribe $news 1]", "*[$pong $]")
+	})
+}
+
+// Celery's worker may store a result, which get() then reads, and publish it only later.
+func TestAMessageThatFollowsItsKeyComesOnce(t *testing.T) {
+	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
+		sub := dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
+		dial().do("set", "celery-task-meta-1", "done")
+		time.Sleep(3 * time.Second)
+		dial().block("publish celery-task-meta-1 done").expect("1")
+		time.Sleep(time.Second)
+		sub.block("ping").expect("*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]", "*[$pong $]")
+	})
+}
+
+// The first subscription keeps getting messages while the second is on its way.
+func TestMessagesThatOvertakeASubscribeKeepTheirOrder(t *testing.T) {
+	for _, channels := range [][2]string{{"{t}a", "{t}b"}, {"a", "b"}} {
+		withSlowCalls(t, "_listen", func(uint64) time.Duration { return 300 * time.Millisecond }, func(t *testing.T, dial, dialSlow func() *peer) {
+			sub, publisher := dialSlow().block("subscribe "+channels[0]), dial()
+			time.Sleep(time.Second)
+			for n := range 60 {
+				if n == 20 {
+					sub.block("subscribe " + channels[1])
+					time.Sleep(10 * time.Millisecond)
+				}
+				publisher.do("publish", channels[n%2], fmt.Sprint(n))
+				time.Sleep(20 * time.Millisecond)
+			}
+			time.Sleep(2 * time.Second)
+			sub.block("ping")
+			var got []string
+			for v := sub.read(); string(v.Items[0].Text) != "pong"; v = sub.read() {
+				if string(v.Items[0].Text) == "message" {
+					got = append(got, string(v.Items[2].Text))
+				}
+			}
+			want := "0 2 4 6 8 10 12 14 16 18"
+			for n := 20; n < 60; n++ {
+				want += fmt.Sprint(" ", n)
+			}
+			if strings.Join(got, " ") != want {
+				t.Errorf("on %v it got %v", channels, got)
+			}
+		})
+	}
+}
+
+func TestASubscribeBehindAnUnsubscribeGetsEachMessageOnce(t *testing.T) {
+	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
+		sub := dialSlow().block("subscribe news")
+		time.Sleep(2 * time.Second)
+		sub.block("unsubscribe news", "subscribe news")
+		time.Sleep(500 * time.Millisecond)
+		dial().block("publish news 1").expect("1")
+		time.Sleep(time.Second)
+		dial().block("publish news 2").expect("0")
+		time.Sleep(3 * time.Second)
+		sub.block("ping").expect("*[$subscribe $news 1]", "*[$message $news $1]", "*[$unsubscribe $news 0]", "*[$subscribe $news 1]", "*[$message $news $2]", "*[$pong $]")
+	})
+}
+
+func TestManyLargeMessagesOvertakeASubscribe(t *testing.T) {
+	withSlowSubscriptions(t, everyExchange, func(t *testing.T, dial, dialSlow func() *peer) {
+		sub, publisher := dialSlow().block("ssubscribe news"), dial()
+		time.Sleep(10 * time.Millisecond)
+		for n := range 10 {
+			publisher.do("spublish", "news", strings.Repeat(fmt.Sprint(n), 1<<20))
+		}
+		sub.expect("*[$ssubscribe $news 1]")
+		for n := range 10 {
+			if got := sub.read().Items[2].Text[0]; got != byte('0'+n) {
+				t.Fatalf("message %d is %c", n, got)
+			}
+		}
+	})
+}

@@ -1,0 +1,70 @@
+package command
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/eval"
+)
+
+// This file is an exchange's side of the messages that overtake a subscription: see pubsub/joining.go.
+
+// Lookback asks for the messages after some number that are not addressed to the listener: All, or those that were saved Within some time.
+// With neither it only asks where the log ends.
+type Lookback struct {
+	After  uint64
+	All    bool
+	Within time.Duration
+}
+
+// Age is how long before a read came to the leader some message was saved. It may be negative.
+type Age struct {
+	Number uint64
+	Age    time.Duration
+}
+
+// notePublication has the leader date the exchange's next message. If the write comes to nothing, a later one gets that number, and only looks older.
+func (e *exchange) notePublication() error {
+	next := eval.Publication{Exchange: e.hash, Number: e.latest() + 1}
+	err := cmp.Or(e.err, e.log.err())
+	if err == nil {
+		e.x.Published = append(e.x.Published, next)
+	}
+	return err
+}
+
+// notePublications is notePublication for each exchange whose log a transaction changes.
+func (s *staged) notePublications(x *request) error {
+	for _, c := range s.changes {
+		h := parseHead(c.Key)
+		if !h.inExchange() || h.name[1] != ofLog {
+			continue
+		}
+		if err := openExchange(x, h.hash).notePublication(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lookBack returns the ages of the messages that were saved within the time, oldest first, and the number after which all are wanted.
+func (e *exchange) lookBack(back *Lookback) (ages []Age, after uint64) {
+	after = e.latest()
+	if back == nil || back.Within == 0 {
+		return nil, after
+	}
+	for _, p := range slices.Backward(e.x.Publications) {
+		age := e.x.Arrived - p.SavedAt
+		if age >= back.Within {
+			break
+		} else if p.Exchange == e.hash {
+			ages, after = append(ages, Age{p.Number, age}), min(after, p.Number-1)
+		}
+	}
+	slices.Reverse(ages)
+	if back.All {
+		return ages, back.After
+	}
+	return ages, max(after, back.After)
+}
