@@ -1,4 +1,4 @@
-# Celery gets an earlier run's result (open in part)
+# Celery gets an earlier run's result
 
 **Found by** a model tester of [the fix for its missed results](changes-of-subscriptions-queue.md), on real processes.
 
@@ -20,3 +20,5 @@ The date counts only if the recall came within a second, since a stall may have 
 **Still open.** A process that has not been sent the earlier result gets it, if it is under a second old or not in JSON. Any process may in a stall, as it would from Valkey after a lost connection.
 
 **Test.** `TestCeleryGetsNoResultOfAnEarlierRun` failed before. `test/faults/workers/celery_gets_the_last_runs_result.py`. `TestOpenBugCeleryGetsARecentResultOfAnEarlierRun` shows what is left.
+
+**Closed after 0.9.** The recall is gone, with its tests. [Exchanges keep every message](../unconfirmed-subscriptions.md), and no key is read. That also ends a result that could come twice, once from its key and once from a later `PUBLISH`.

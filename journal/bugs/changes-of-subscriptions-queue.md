@@ -1,4 +1,4 @@
-# Celery's `get()` hung, since a message overtook its `SUBSCRIBE` (open in part)
+# Celery's `get()` hung, since a message overtook its `SUBSCRIBE`
 
 **Found by** a model tester, on real processes of `92107043`.
 
@@ -21,3 +21,5 @@ But here the race lasts for as long as the subscriber's gateway cannot reach the
 **Cost.** A `PUBLISH` waits for up to two writes while a client of its gateway subscribes at the same exchange. That was not measured.
 
 **Test.** `TestChangesOfSubscriptionsDoNotQueueBehindEachOther` took 7 rounds, and now at most 2. `TestAMessageDoesNotOvertakeASubscribeAtItsGateway`, its twin for scripts, `TestCeleryFindsAResultInItsKeyOrOnItsChannel`, `celery_result_hangs.py`, and for what is open, `TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway`.
+
+**Closed after 0.9.** [A subscription now counts from when it reached its gateway](../unconfirmed-subscriptions.md), for every library. What is left is the race that Valkey has too.

@@ -1,4 +1,4 @@
-# Messages of one tag swap between `PUBLISH` and `SPUBLISH` (open)
+# Messages of one tag swap between `PUBLISH` and `SPUBLISH`
 
 **Found by** a model tester, on real processes, on the way to 0.9. Release 0.8 does the same.
 
@@ -27,3 +27,25 @@
 **Left to try.** A `PUBLISH` that finds a subscriber of both kinds could read the other exchange's last number in one transaction, and carry that. Today only a script can come to a shard that its gateway did not expect.
 
 **Test.** `publish_and_spublish_swap.py` holds. `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections` and `one_tag_swaps_between_publishers.py` are expected to fail.
+
+## Closed after 0.9
+
+**Two connections** have no order between a plain and a shard channel, and Valkey Cluster has none either (`two_kinds_swap_on_valkey.py`). That is now a stated difference.
+
+**A `MULTI`'s** messages get their turns as they are queued. **A script** gets one turn as a last argument, which the evaluator takes off, and numbers its messages from there. The connection then skips 2¹⁷ numbers.
+
+| Option for scripts | Verdict |
+|---|---|
+| The evaluator invents a publisher for each script | Nothing changes on the wire, but the next script's first message can pass this one's last |
+| The turn goes in the source's header, as rights do | Each call would have another source, and a transaction sends a repeated source only once |
+| Later messages await every exchange that the subscriber listens at | The gateway never learns where a script published, so this is the only complete order. But a subscriber of a pattern would pay 63 reads for each batch from any connection that runs scripts |
+| **Later messages await the two exchanges of their own tag** | That is the order which was promised. Only a subscriber that listens at both pays |
+
+For the last, a shard channel's listing at its plain exchange had to stop counting as listening there.
+
+**What went wrong.** A turn differs each time, so it had to be left out of a token's digest. I foresaw that, but not the gateway's check for resends, which took the digest of a queued transaction.
+The connection's simulation showed a resent `MULTI` with a script applying twice.
+
+**Cost.** About 30 bytes for each call of a script that may write, and a hash of each queued word. Neither was timed.
+
+**Test.** `TestTheMessagesOfScriptsAndTransactionsKeepTheirOrder`, `TestATurnIsNoPartOfARequest`, `one_tag_swaps_between_publishers.py`, and for the difference, `TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections`.

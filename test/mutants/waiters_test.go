@@ -98,3 +98,9 @@ func TestLookbackMutants(t *testing.T) {
 		simulated("TestASuspendedLeaderGivesNoSubscriberAnOldMessage", early).catch(t, edit{"core/replica/serve/publications.go", "s.total += lost + time.Millisecond", "s.total = 0"})
 	})
 }
+
+func TestScriptsTurnMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"driver/gateway", "^TestTheMessagesOfScriptsAndTransactionsKeepTheirOrder$", "it got 21"}.
+		catch(t, edit{"redis/pubsub/order.go", "if exchange == command.ScriptsExchange {", "if false {"})
+}

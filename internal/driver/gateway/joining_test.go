@@ -33,7 +33,7 @@ func TestNoSlowCallGivesASubscriberAMessageFromBeforeItsSubscribe(t *testing.T) 
 	for _, slow := range []string{"_listen", "_hear", "_"} {
 		withSlowCalls(t, slow, func(uint64) time.Duration { return time.Second }, func(_ *testing.T, dial, dialSlow func() *peer) {
 			dial().block("set celery-task-meta-1 old", "publish celery-task-meta-1 old").expect("+OK", "0")
-			sub := dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
+			sub := dialSlow().block("subscribe celery-task-meta-1")
 			time.Sleep(10 * time.Second)
 			sub.block("ping").expect("*[$subscribe $celery-task-meta-1 1]", "*[$pong $]")
 		})
@@ -51,7 +51,7 @@ func TestASubscriberGetsNoMessageThatItHasPublishedJustBefore(t *testing.T) {
 // Celery's worker may store a result, which get() then reads, and publish it only later.
 func TestAMessageThatFollowsItsKeyComesOnce(t *testing.T) {
 	withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
-		sub := dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
+		sub := dialSlow().block("subscribe celery-task-meta-1")
 		dial().do("set", "celery-task-meta-1", "done")
 		time.Sleep(3 * time.Second)
 		dial().block("publish celery-task-meta-1 done").expect("1")

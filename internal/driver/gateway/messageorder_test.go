@@ -3,9 +3,11 @@ package gateway
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
@@ -99,13 +101,14 @@ func TestASubscribeKeepsTheOrderOfAConnectionsMessages(t *testing.T) {
 func TestAClientCannotGiveItsMessageATurn(t *testing.T) {
 	withClients(t, commandtest.NewCluster(4), Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
 		publish := command.Words("publish", "a", "b")
-		turn := string(new(command.Publisher).WithTurn(command.Lookup(publish[0]), publish, 1, 0)[3])
+		turn := string(new(command.Publisher).WithTurn(publish, 0)[3])
 		dial().block("publish a b "+turn, "once token px 1000 spublish a b "+turn, "eval return(redis.call('publish','a','b',ARGV[1])) 0 "+turn).
 			expect("-ERR wrong number", "-ERR wrong number", "-ERR Wrong number")
 	})
 }
 
-func TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections(t *testing.T) {
+// Valkey Cluster has no such order either: see two_kinds_swap_on_valkey.py.
+func TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections(t *testing.T) {
 	var first string
 	withSlowHearing(t, onlyAt("{t}a", time.Second), func(_ *testing.T, dial, dialSlow func() *peer) {
 		sub := dialSlow().block("subscribe {t}a", "ssubscribe {t}b")
@@ -115,9 +118,62 @@ func TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections(t *testing
 		first = string(sub.read().Items[2].Text)
 		sub.read()
 	})
-	if first != "1" {
-		t.Skip("expected to fail: the later message came first (journal/bugs/publish-and-spublish-swap.md)")
+	if first != "2" {
+		t.Error("the later message has waited for another connection's")
 	}
+}
+
+// Each case publishes 1 on a channel that is heard late, and then 2 on another.
+func TestTheMessagesOfScriptsAndTransactionsKeepTheirOrder(t *testing.T) {
+	script := func(calls ...string) string {
+		var source string
+		for _, call := range calls {
+			source += "redis.call('" + strings.ReplaceAll(call, " ", "','") + "')"
+		}
+		return "eval " + source + " 1 {t}key"
+	}
+	for _, c := range [][2]string{{"publish {t}a", "spublish {t}b"}, {"spublish {t}b", "publish {t}a"}, {"publish {t}a", "publish c"}} {
+		first, second := c[0]+" 1", c[1]+" 2"
+		cases := [][]string{
+			{"multi", first, second, "exec"}, {script(first, second)}, {"once token " + script(first, second)},
+			{"multi", "once token", first, script(second), "exec"},
+			{"client setname unordered", "multi", first, second, "exec"}, {"client setname unordered", script(first, second)},
+			{"multi", first, "exec", second}, {first, "multi", second, "exec"}, {first, script(second)}, {"once token " + first, second},
+		}
+		if c[1] != "publish c" { // what follows a script is in order within a tag
+			cases = append(cases, []string{script(first), second}, []string{script(first), script(second)}, []string{script(first), script("get {t}key"), second})
+		}
+		late := command.Topic{Name: "{t}a"}.Exchanges()[0]
+		if c[0] == "spublish {t}b" {
+			late = cluster.Hash([]byte("{t}b"))
+		}
+		for _, commands := range cases {
+			withSlowHearing(t, func(exchange uint64) time.Duration {
+				if exchange == late {
+					return time.Second
+				}
+				return 0
+			}, func(t *testing.T, dial, dialSlow func() *peer) {
+				sub := dialSlow().block("subscribe {t}a c", "ssubscribe {t}b")
+				sub.expect("*[$subscribe ${t}a 1]", "*[$subscribe $c 2]", "*[$ssubscribe ${t}b 1]")
+				dial().block(commands...)
+				if got := string(sub.read().Items[2].Text) + string(sub.read().Items[2].Text); got != "12" {
+					t.Errorf("%q: it got %s", commands, got)
+				}
+			})
+		}
+	}
+}
+
+func TestATurnIsNoPartOfARequest(t *testing.T) {
+	withClients(t, commandtest.NewCluster(4), Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		for range 2 {
+			p := dial()
+			p.block("publish other x", "multi", "once a", "incr n", "publish news x", "exec").expect("0", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*[+OK 1 0]")
+			p.block("once b eval redis.call('publish','news','x')return{#ARGV,redis.call('incr',KEYS[1])} 1 m arg").expect("*[1 1]")
+			p.block("eval return(1) 1").expect("-ERR Number of keys")
+		}
+	})
 }
 
 // Its messages have the gateway's tokens as well.

@@ -210,7 +210,7 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	}
 	x.enter(h.hash) // the record lasts by the time of its own shard
 	expiry, _ := x.expiryOf(o.life, o.unit)
-	digest, start := digestOf(x.db, transaction, commands), len(x.out)
+	digest, start := o.digestOf(x.db, transaction, commands), len(x.out)
 	mayMove := transaction && !o.hidden() // a gateway's repeat has its ONCE in the same place
 	if h.exists() {
 		if err := replay(x, shownPayload(&h), digest); err != nil || !mayMove {
@@ -297,14 +297,17 @@ func sizeOf(commands []Args) (size int) {
 }
 
 // digestOf tells one request from another. A script counts as its SHA-1, since only some gateways may know its source.
-func digestOf(db DB, transaction bool, commands []Args) []byte {
+func (o *Once) digestOf(db DB, transaction bool, commands []Args) []byte {
 	sum := sha256.New()
 	b := codec.AppendUints(make([]byte, 0, 64), uint64(db), codec.Flag(transaction))
 	for _, args := range commands {
 		if Is(args[0], "once") { // which has a token of its own
-			if o, err := ParseOnce(args); err == nil && len(o.Command) > 0 {
-				b, args = codec.AppendBytes(append(b, 0), o.Token), o.Command
+			if own, err := ParseOnce(args); err == nil && len(own.Command) > 0 {
+				b, args = codec.AppendBytes(append(b, 0), own.Token), own.Command
 			}
+		}
+		if !o.hidden() { // a client's repeat gets another Turn. A gateway's has the same, which release 0.9 has counted
+			args, _ = CutTurn(args)
 		}
 		name, rest := strings.ToLower(string(args[0])), args[1:]
 		b = codec.AppendUints(b, uint64(len(args)))

@@ -74,6 +74,7 @@ func (x *request) engine() scripting.Engine {
 
 func evalScript(mayWrite bool) func(*request, Args) error {
 	return func(x *request, args Args) error {
+		args, turn := CutTurn(args)
 		keys, rest, err := scriptArgs(args)
 		if err != nil {
 			return err
@@ -92,6 +93,7 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 			defer func() { x.tether.on = false }()
 		}
 		start, proto, trial := len(x.out), x.proto, rehearsal{}
+		var publisher *Publisher
 		var refusal error // fails the script, even if that catches it
 		reply, steps, err := x.engine().Run(scripting.Run{
 			Source: source, Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
@@ -106,6 +108,12 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 						refusal = err
 					}
 					return resp.AppendError(nil, err)
+				}
+				if turn != nil && spec.Publishes() {
+					if publisher == nil {
+						publisher = turn.publisher()
+					}
+					call.Args = publisher.WithTurn(call.Args, 0)
 				}
 				if err := try(x, spec, call.Args); x.failsWhole(err) {
 					refusal = err

@@ -155,7 +155,7 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 	var on tags
 	on.add(spec, args)
 	o := op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}
-	c.guardResend(&o, args)
+	c.guardResend(&o, args, args)
 	c.submit(o, c.withTurn(spec, args), nil)
 	return nil
 }

@@ -116,7 +116,8 @@ func (v *volley) noteOutput(p *pipeline) {
 }
 
 // guardResend is for the op of a client's command or transaction. It refuses a patient write that repeats one which was left.
-func (c *session) guardResend(o *op, args command.Args) {
+// A resend has the same identity.
+func (c *session) guardResend(o *op, args, identity command.Args) {
 	p := c.pipe
 	if !o.write || command.HasToken(args) {
 		return
@@ -124,7 +125,7 @@ func (c *session) guardResend(o *op, args command.Args) {
 		p.volley.exposed = true
 		return
 	}
-	o.identity = xxhash.Sum64(command.Append([]byte(c.login.user.Name), c.tx.db.In(args)...))
+	o.identity = xxhash.Sum64(command.Append([]byte(c.login.user.Name), c.tx.db.In(identity)...))
 	write := opening{digest: o.identity}
 	if c.shared.abandoned.find(write, p.now, false) {
 		o.refusal = errResent

@@ -60,6 +60,7 @@ func (l *slowlog) note(p *pipeline, body []byte, took time.Duration) {
 	call := slowCall{id: l.nextID, ended: p.shared.Now(), took: took, name: p.labels.Load().name}
 	call.client, _ = p.host.Addresses()
 	_, args := command.First(body)
+	args, _ = command.CutTurn(args)
 	for i, arg := range args {
 		if i == slowlogWords-1 && len(args) > slowlogWords {
 			call.words = append(call.words, fmt.Sprintf("... (%d more arguments)", len(args)-i))

@@ -2,7 +2,10 @@ package conn
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -29,6 +32,8 @@ type transaction struct {
 	tokens   []byte
 	commands [][]byte
 	sources  command.Sources
+	// digest is of the commands as they were sent, without their Turns.
+	digest uint64
 	// shas has the word of each EVALSHA that is queued as an EVAL, by its place.
 	shas map[int]string
 	// selects is the last SELECT among the commands, if any.
@@ -92,11 +97,14 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 	if err := c.admitTags(spec, args); err != nil {
 		return err
 	}
-	encoded := c.tx.sources.Encode(args)
+	encoded := c.tx.sources.Encode(c.withTurn(spec, args))
 	if err := c.grow(len(args), len(encoded)); err != nil {
 		return err
 	}
 	c.tx.commands, c.tx.write = append(c.tx.commands, encoded), c.tx.write || spec.Has(command.Write)
+	for _, word := range args {
+		c.tx.digest = c.tx.digest*spreading + xxhash.Sum64(word)
+	}
 	c.reply(queuedReply)
 	return nil
 }
@@ -119,7 +127,7 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	}
 	args, o := command.Transaction(t.tokens, t.commands), op{hash: t.tags.first(), others: t.tags.others, write: t.write}
 	c.patient = c.patient || t.patient
-	c.guardResend(&o, args)
+	c.guardResend(&o, args, command.Args{t.tokens, binary.BigEndian.AppendUint64(nil, t.digest)})
 	if t.selects == nil || *t.selects == t.db {
 		c.submit(o, args, nil)
 		return nil, nil

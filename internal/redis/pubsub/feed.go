@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -97,7 +98,9 @@ func (f *feed) join(m *member) {
 		t.lift = f.hub.options.Fence(f.Exchange)
 	}
 	m.topic, m.at = t, t.members.PushBack(m)
-	m.subscriber.members[f]++
+	if !t.isOnlyListed() {
+		m.subscriber.members[f]++
+	}
 	m.become(joining)
 	f.joiners = append(f.joiners, m)
 }
@@ -124,13 +127,21 @@ func (m *member) become(next stage) {
 	}
 	if next == gone {
 		t.members.Remove(m.at)
-		if s.members[t.feed]--; s.members[t.feed] == 0 {
+		if !t.isOnlyListed() {
+			s.members[t.feed]--
+		}
+		if s.members[t.feed] == 0 {
 			delete(s.members, t.feed)
 		}
 		if len(t.moving) > 2*t.members.Len() { // or clients that come and go during an outage would pile up
 			t.moving = slices.DeleteFunc(t.moving, func(c change) bool { return c.stage != c.in })
 		}
 	}
+}
+
+// isOnlyListed reports whether the topic is a shard channel whose messages are at another exchange.
+func (t *topic) isOnlyListed() bool {
+	return t.Kind == command.ShardChannel && t.feed.Exchange != cluster.Hash([]byte(t.Name))
 }
 
 func (t *topic) count(by int) {
@@ -390,6 +401,6 @@ func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
 			post(t)
 		}
 	}
-	f.sort(heard.Turn, letters)
+	f.sort(heard.Turn, m.Channel, letters)
 	f.hub.shed()
 }

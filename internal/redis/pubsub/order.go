@@ -13,6 +13,7 @@ import (
 // One connection's messages are saved in the order sent, but their exchanges are heard at different moments. So a subscriber's
 // letter is held until the other exchanges that its command.Turn names, and at which that subscriber listens, have been read anew.
 // Any earlier message has then come, and those of one publisher go on by their numbers. Each exchange's order is kept too.
+// It cannot name those that an earlier script has used, so the two exchanges of the message's own tag stand in for them.
 // A Turn names only recent messages, so a feed that has not been heard since is overdue, and is awaited in any case.
 
 // mostPublishers bounds those that are remembered. To forget one only costs reads.
@@ -174,7 +175,7 @@ func (h *Hub) findOverdue() {
 }
 
 // sort files a message's letters, or holds them.
-func (f *feed) sort(turn command.Turn, letters []Letter) {
+func (f *feed) sort(turn command.Turn, channel []byte, letters []Letter) {
 	h, m := f.hub, held{}
 	anyOverdue := len(h.overdue.awaited) > 0
 	m.partial = anyOverdue
@@ -183,8 +184,16 @@ func (f *feed) sort(turn command.Turn, letters []Letter) {
 	for exchange, number := range turn.Earlier {
 		if number <= heard {
 			break
-		} else if other := h.feeds[exchange]; other != nil {
-			m.await(other, letters)
+		}
+		exchanges := []uint64{exchange}
+		if exchange == command.ScriptsExchange {
+			m.partial = true
+			exchanges = command.Topic{Kind: command.ShardChannel, Name: string(channel)}.Exchanges()
+		}
+		for _, exchange := range exchanges {
+			if other := h.feeds[exchange]; other != nil && other != f {
+				m.await(other, letters)
+			}
 		}
 	}
 	if len(m.awaited) == 0 && m.plain == 0 {

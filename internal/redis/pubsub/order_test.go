@@ -29,11 +29,11 @@ func TestHeldMessagesTakeAboutWhatTheyCountFor(t *testing.T) {
 	for i := range change.subs[0].members {
 		change.subs[0].members[i].become(active)
 	}
-	var publisher command.Publisher
+	publisher := command.Publisher{ID: 1}
 	heard, before := h.feeds[command.Topic{Name: "0"}.Exchanges()[0]], liveBytes()
 	for n := range 640_000 {
 		args := command.Words("publish", strconv.Itoa(n%1000), "v")
-		if args = publisher.WithTurn(command.Lookup(args[0]), args, 1, 1); (command.Topic{Name: string(args[1])}).Exchanges()[0] == heard.Exchange {
+		if args = publisher.WithTurn(args, 1); (command.Topic{Name: string(args[1])}).Exchanges()[0] == heard.Exchange {
 			heard.deliver(command.Message{Channel: args[1], Payload: args[2], Turn: args[3][2:]}, map[*topic][]*member{})
 		}
 	}

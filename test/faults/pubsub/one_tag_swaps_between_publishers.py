@@ -1,10 +1,18 @@
-#!/usr/bin/env python3
 """One connection subscribes to a plain channel and a shard channel with the same hash tag. No fault.
-Clients of two gateways publish to them in turn, each after the other's reply. Then one publishes to both in a MULTI.
+A client of another gateway publishes to them in turn: in transactions, in scripts, and in a mix of those with plain commands.
 
-Right: messages are in order among channels with one hash tag.
+Right: the messages come in order. Those of two connections need not: see two_kinds_swap_on_valkey.py.
 Control: both are plain channels."""
+import random
+
 from lib import *
+
+SCRIPT = "for i = 1, #ARGV, 3 do redis.call(ARGV[i], ARGV[i + 1], ARGV[i + 2]) end"
+WAYS = {
+    "MULTI": lambda some: [("MULTI",), *some, ("EXEC",)],
+    "script": lambda some: [("EVAL", SCRIPT, 1, "{t}key", *(word for command in some for word in command))],
+    "plain": list,
+}
 
 
 def story():
@@ -14,15 +22,16 @@ def story():
     need(other.insist("GET", "nothing") is None, "the second gateway does not serve")
     listener("SUBSCRIBE", "{t}a"), listener(s + "SUBSCRIBE", "{t}b")
 
-    def case(count, send):
+    def case(count, ways, each):
         commands = [("PUBLISH", "{t}a", i) if i % 2 else (s + "PUBLISH", "{t}b", i) for i in range(count)]
-        need(all(send(*commands[i:i + 2]) == [1, 1] for i in range(0, count, 2)), "a PUBLISH failed")
+        for i in range(0, count, each):
+            replies = other.pipeline(WAYS[random.choice(ways)](commands[i:i + each]))
+            need(not any(isinstance(r, Err) for r in replies), f"a PUBLISH failed: {replies}")
         heard = [int(listener._read()[2]) for _ in range(count)]
         swaps = [(a, b) for a, b in zip(heard, heard[1:]) if a > b]
         expect(not swaps, f"of {count} messages, {len(swaps)} came just after a later one")
         return "in order"
-    return every_case({"two gateways": lambda: case(5000, lambda a, b: [client(*a), other(*b)]),
-                       "MULTI": lambda: case(400, lambda a, b: client.pipeline([("MULTI",), a, b, ("EXEC",)])[-1])})
+    return every_case({"MULTI": lambda: case(400, ["MULTI"], 2), "scripts": lambda: case(400, ["script"], 2), "a mix": lambda: case(3000, list(WAYS), 1)})
 
 
 check(story)

@@ -3,21 +3,14 @@ package gateway
 import (
 	"testing"
 	"time"
-
-	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
-
-func (p *peer) as(driver string) *peer {
-	p.do("client", "setinfo", "lib-name", driver)
-	return p
-}
 
 // Its get() does not await the confirmation. It reads the result's key once, and then waits for the message.
 func TestCeleryFindsAResultInItsKeyOrOnItsChannel(t *testing.T) {
 	for _, sameGateway := range []bool{true, false} {
 		withSlowSubscriptions(t, everyExchange, func(_ *testing.T, dial, dialSlow func() *peer) {
-			sub := dialSlow().as("redis-py").block("select 2", "subscribe celery-task-meta-1")
-			reader := map[bool]func() *peer{true: dialSlow, false: dial}[sameGateway]().as("redis-py")
+			sub := dialSlow().block("select 2", "subscribe celery-task-meta-1")
+			reader := map[bool]func() *peer{true: dialSlow, false: dial}[sameGateway]()
 			reader.block("select 2", "get celery-task-meta-1").expect("+OK", "nil")
 			time.Sleep(10 * time.Millisecond)
 			dial().block("select 2", "set celery-task-meta-1 done", "publish celery-task-meta-1 done").expect("+OK", "+OK")
@@ -31,8 +24,8 @@ func TestCeleryReadsAResultWhileItsSubscriptionWaits(t *testing.T) {
 	withSlowSubscriptions(t, everyExchange, func(t *testing.T, dial, dialSlow func() *peer) {
 		dial().do("set", "celery-task-meta-1", "done")
 		began := time.Now()
-		dialSlow().as("redis-py").block("subscribe celery-task-meta-1")
-		if dialSlow().as("redis-py").block("get celery-task-meta-1").expect("$done"); time.Since(began) >= time.Second {
+		dialSlow().block("subscribe celery-task-meta-1")
+		if dialSlow().block("get celery-task-meta-1").expect("$done"); time.Since(began) >= time.Second {
 			t.Error("the read has waited for the subscription")
 		}
 	})

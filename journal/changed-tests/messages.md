@@ -1,0 +1,10 @@
+# Tests of the recall, and of the order of messages
+
+| Test | Why it was outdated | What stands in its place |
+|---|---|---|
+| `TestCeleryGetsNoResultOfAnEarlierRun`, `TestOpenBugCeleryGetsARecentResultOfAnEarlierRun` | The first required a stored result as a message in two cases, which was [the bug](../bugs/celery-gets-an-earlier-result.md) | `TestNoSlowCallGivesASubscriberAMessageFromBeforeItsSubscribe` allows none |
+| `TestCeleryGetsAResultOnceThatComesAsItsKeyIsRead` | No key is read | `TestAMessageThatFollowsItsKeyComesOnce` |
+| `TestCeleryFindsAResultInItsKeyOrOnItsChannel` | Its `SUBSCRIBE` and `PUBLISH` were at one instant of a fake clock, where nothing tells which came first | **Looser**: the result comes 10 ms later |
+| `TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway` | It asked for `PUBLISH`'s count, which no exchange can know | `TestASubscriberGetsWhatIsPublishedOnceItsGatewayHasItsSubscribe` asks for the message |
+| `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections`, and that case of `one_tag_swaps_between_publishers.py` | It is now a stated difference | `TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections`. The script gained scripts and a mix |
+| `TestOnlyAListenerThatAsksGetsAMessagesTurn`, `TestABellThatAnOldGatewayStagesKeepsItsSerial` | They were of gateways of 0.8, which are refused | Nothing |

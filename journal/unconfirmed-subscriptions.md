@@ -1,0 +1,57 @@
+# Messages that overtake a subscription
+
+## The problem
+
+Celery sends `SUBSCRIBE`, awaits no confirmation, reads the result's key once, and then waits for good. A subscription is a saved write, so a `PUBLISH` through another gateway can pass it, by seconds in a stall.
+Release 0.9 read the key of the channel's name and handed that over, for redis-py and Celery's names alone. That [gave an earlier run's result](bugs/celery-gets-an-earlier-result.md).
+
+Two things are wanted. A subscriber must never get a message that was answered before it sent its `SUBSCRIBE`. And it should get those that were published after its gateway had that.
+No message passes between two gateways, so only time can tell the two apart. The aim is that every error of time misses a message, and adds none.
+
+## How to tell
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Read the log's end as the `SUBSCRIBE` comes | Needs no clock, but that read stalls with the write |
+| Hold each unheard `PUBLISH` back for a while | Needs no clock for safety, and slows every publisher |
+| Compare the gateway's date with the message's | A wall clock that is a second off gives a second of old messages |
+| Send the subscription's age with its write | A router repeats one body for seconds, so the age is useless in just the stall that it is for |
+| Compare ages in the cell's running time | It has whole milliseconds, differs between leaders, and leaves out the downtime of a reboot |
+| **Compare ages by one leader's monotonic clock and the gateway's, with a fresh read** | A delay only makes a message look older. A new leader knows no ages, and gives nothing |
+
+## When a message is dated
+
+Celery stores and publishes in one transaction. Its `GET` can find nothing until both shards have prepared.
+
+| Moment | Verdict |
+|---|---|
+| Evaluation | Safe, and could lie in the row. But a `GET` that finds nothing can come after it |
+| The commit's application | Misses nothing, but in a stall a client can read the result, subscribe again, and then get it |
+| **The saving of the write or prepare** | The latest moment before the answer. It is known only to the leader, so it lives in its memory |
+
+## Where it is kept
+
+In the exchange's log, with an empty audience. A second list would store heard messages twice, or need a merge. The gateway filters by topic, so a read names no topics, and brings all of that exchange's messages of those milliseconds.
+
+A subscriber's other channels must not get ahead of such a message. So while anyone is joining, a read hands out only what an earlier call has seen. That also gives a slow read a second chance.
+
+## What went wrong
+
+- The simulation found old messages delivered in its second seed. I blamed a suspended leader, whose monotonic clock stands still, and made the wall clock a witness for that. It is a real case and has a test, but was not this one.
+  A script that strayed to its exchange had failed to read the log, and so dated message number 1.
+- I first allowed the clocks' rates to differ by a 64th. A stall of a second then missed the first 15 ms, in which a quick task ends. It is now a thousandth.
+- `UNSUBSCRIBE` and `SUBSCRIBE` in one pipeline would have got a message twice, and `PUBLISH` and `SUBSCRIBE` their own. Both were seen on paper, and have tests.
+
+## Cost
+
+A `PUBLISH` without an audience now stores its message for up to a minute, and shares the 32 MiB of its exchange's log. A subscription takes a read more, and delays its gateway's other messages of that exchange by as much. A leader keeps up to 200 KB of dates.
+
+## What is left
+
+- A leader whose clocks all stand still, and which is not replaced meanwhile, takes a message for younger than it is. No process can see that.
+- A message is missed if its leader changes between its saving and the subscriber's read. 0.9's recall covered that for Celery.
+- A gateway that stood still counts from the last input that its kernel received, plus 20 ms for the kernel's tick. So an earlier `SUBSCRIBE` in the same pause can miss a message.
+
+`joining_test.go`, `TestNoSubscriberGetsAMessageThatWasAnsweredBeforeItsSubscribe`, a check in every seed of `TestWaitersAndSubscribersUnderFaults`, three plants, and `messages_overtake_a_subscribe.py`.
