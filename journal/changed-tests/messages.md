@@ -8,3 +8,4 @@
 | `TestOpenBugAMessageOvertakesASubscribeThroughAnotherGateway` | It asked for `PUBLISH`'s count, which no exchange can know | `TestASubscriberGetsWhatIsPublishedOnceItsGatewayHasItsSubscribe` asks for the message |
 | `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections`, and that case of `one_tag_swaps_between_publishers.py` | It is now a stated difference | `TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections`. The script gained scripts and a mix |
 | `TestOnlyAListenerThatAsksGetsAMessagesTurn`, `TestABellThatAnOldGatewayStagesKeepsItsSerial` | They were of gateways of 0.8, which are refused | Nothing |
+| `unconfirmed_subscribe_as_on_valkey.py` | It took `PUBLISH`'s count for the messages that came, which can now be more | It counts those that come, with the same limit |

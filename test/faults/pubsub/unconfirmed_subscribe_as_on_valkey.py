@@ -18,11 +18,10 @@ def missed(listener, publisher):
         listener.socket.sendall(b"SUBSCRIBE result%d\r\n" % i)
         if CONTROL:
             time.sleep(0.03)
-        got = publisher("PUBLISH", f"result{i}", "done")
-        n += 1 - got
-        for _ in range(1 + got):
-            listener._read()
-        listener("UNSUBSCRIBE")
+        publisher("PUBLISH", f"result{i}", "done")
+        listener._read()
+        listener.socket.sendall(b"UNSUBSCRIBE\r\n")
+        n += not list(iter(lambda: listener._read()[0], b"unsubscribe"))
         time.sleep(0.01)
     return n
 
