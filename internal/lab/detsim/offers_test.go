@@ -141,30 +141,65 @@ func TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks(t *testing.T) {
 	mustKeepAllOnThinLinks(t, 0, 20_000)
 }
 
-// Each survivor hears too few of its cell, and asks the others for their tables every second.
+// bytesInWave returns the bytes in one kind of control message while the holders go, on links of some rate.
+func bytesInWave[C wire.Control](t *testing.T, linkRate int) (bytes int) {
+	costly(t)
+	t.Parallel()
+	count := func(f *wire.Frame) {
+		for _, c := range f.Control {
+			if _, ok := c.(C); ok {
+				bytes += len((&wire.Frame{Control: []wire.Control{c}}).Append(nil))
+			}
+		}
+	}
+	lostOnThinLinks(t, linkRate, func(w *world, holders []*machine) {
+		takeHolders(0)(w, holders)
+		for _, m := range w.running() {
+			m.process.sent = count
+		}
+	})
+	t.Log(bytes, "bytes")
+	return bytes
+}
+
+// Pings are so late that the machines hear too few of their cell. Each then asks the others for their tables every second.
 func TestTablesDoNotJamTheSalvage(t *testing.T) {
-	mustKeepAllOnThinLinks(t, 4, 9_000)
+	const linkRate, links = 8_000, 9
+	if bytesInWave[*wire.Welcome](t, linkRate) > links*linkRate*int(shortNotice/time.Second)/4 {
+		t.Error("the tables take over a quarter of all links")
+	}
 }
 
 // The planner's machine is one of the three that stay, and every report names hundreds of shards.
 func TestReportsDoNotQueueBeforeThePlanner(t *testing.T) {
+	const linkRate = 15_000
+	if bytesInWave[*wire.Report](t, linkRate) > linkRate*int(shortNotice/time.Second)/2 {
+		t.Error("the reports take over half of the planner's link")
+	}
+}
+
+// A voter that stays makes sure of its quiet leaders, thousands at a time, and every round trip takes about 100 ms.
+func TestQuestionsToLeadersDoNotWaitForTheWindow(t *testing.T) {
 	costly(t)
 	t.Parallel()
-	bytes := 0
-	lostOnThinLinks(t, 15_000, func(w *world, holders []*machine) {
-		takeHolders(0)(w, holders)
-		for _, m := range holders {
-			m.process.sent = func(f *wire.Frame) {
-				for _, c := range f.Control {
-					if _, ok := c.(*wire.Report); ok {
-						bytes += len((&wire.Frame{Control: []wire.Control{c}}).Append(nil))
-					}
+	inFleet(t, 1, 5, 1, 3000, func(w *world) {
+		machines := foundUnwatched(w)
+		w.setup.networkDelay = 80 * time.Millisecond
+		w.pass(3 * time.Second)
+		preVotes := 0
+		machines[0].process.sent = func(f *wire.Frame) {
+			for _, m := range f.Shard {
+				if m.Kind == wire.PreVote {
+					preVotes++
 				}
 			}
 		}
+		for _, m := range machines[1:] {
+			w.doom(m, 2*time.Minute)
+		}
+		w.pass(10 * time.Second)
+		if preVotes > 0 {
+			t.Errorf("%d needless pre-votes", preVotes)
+		}
 	})
-	t.Log(bytes, "bytes")
-	if bytes > 15_000*int(shortNotice/time.Second)/2 {
-		t.Error("the reports take over half of the planner's link")
-	}
 }
