@@ -58,6 +58,19 @@ func TestImportsPointOneWay(t *testing.T) {
 	})
 }
 
+// A part of a replica gets what it needs through its own interfaces, and never points back at the whole.
+// The compiler refuses that only while package replica imports the part.
+func TestAReplicasPartsDoNotImportIt(t *testing.T) {
+	const whole = "core/replica"
+	eachFile(t, whole, func(path string, file *ast.File) {
+		for _, spec := range file.Imports {
+			if strings.Trim(spec.Path.Value, `"`) == internalPath+whole {
+				t.Errorf("%s imports %s", path, whole)
+			}
+		}
+	})
+}
+
 // A seed replays a run only while the state machines reach nothing by themselves.
 func TestStateMachinesDoNoIO(t *testing.T) {
 	imports := []string{`"net"`, `"os"`, `"syscall"`, `"crypto/rand"`, `"math/rand"`}

@@ -13,14 +13,14 @@ var parkingMutants = []struct {
 	{"that voter is removed if its leader hears a full machine", []catcher{simulated("TestAReplacedVoterStaysThoughTheLeaderHearsAFullMachine", "a saved write died")},
 		edit{"core/replica/carrier.go", "!l.r.keeping().Lasts", "!slices.ContainsFunc(l.r.host.Roster.Known(), keeps)"}},
 	{"a learner's log waits for its second copy", []catcher{story("replay_races_a_second_copy", "blank [6]")},
-		edit{"core/replica/survivors.go", "races := f.move.Restoring() &&", "races := false &&"}},
+		edit{"core/replica/survivors.go", "races := f.Move.Restoring() &&", "races := false &&"}},
 	{"no more shards park at once when they are late", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},
 		edit{"core/replica/window.go", "*w++", "*w += 0"}},
 	{"elections do not wait for slow disks", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},
 		edit{"core/replica/election.go", "case e.awaitsDisks():", "case false:"}},
 }
 
-var countsALaggard = edit{"core/replica/muster.go", "f.match < m.due", "false"}
+var countsALaggard = edit{"core/replica/muster.go", "f.Match < m.due", "false"}
 
 func TestParkingMutants(t *testing.T) {
 	t.Parallel()

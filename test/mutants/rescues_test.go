@@ -57,7 +57,7 @@ func TestMendMutants(t *testing.T) {
 		simulated("TestAMendWaitsForASourceThatIsBehind", mendChanged).catch(t, edit{"core/node/mend.go", "MinIndex: m.least,", "MinIndex: 0,"})
 	})
 	t.Run("a damaged replica trims its log", func(t *testing.T) {
-		simulated("TestDamagedReplicasKeepTheLogForTheOnlySoundOne", "never catches up").catch(t, edit{"core/replica/catchup.go", "!r.host.cramped && r.Unreadable()", "false"})
+		simulated("TestDamagedReplicasKeepTheLogForTheOnlySoundOne", "never catches up").catch(t, edit{"core/replica/spill.go", "!r.host.replication.Cramped && r.Unreadable()", "false"})
 	})
 	t.Run("damaged replicas hand the lead round", func(t *testing.T) {
 		simulated("TestDamagedReplicasDoNotHandTheLeadRound", "goes round").catch(t, edit{"core/replica/transfer.go", " && h.now >= t.r.election.keepsLeadUntil", ""})

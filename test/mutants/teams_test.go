@@ -15,7 +15,7 @@ func TestPlacementMutants(t *testing.T) {
 		"a copy retires an absent anchor": {simulated("TestAnAnchorReturnsByTheLog", "has not parked on its anchor"),
 			edit{"core/membership/next.go", "if anchor >= 0 {", "if anchor >= cluster.MaxMembers {"}},
 		"no log is kept for an anchor": {simulated("TestAnAnchorReturnsByTheLog", "has not parked on its anchor"),
-			edit{"core/replica/anchor.go", "if from < log.prevIndex ||", "if from > 0 ||"}},
+			edit{"core/replica/replication/anchor.go", "if from < log.Prev ||", "if from > 0 ||"}},
 		"a new cell has no anchors": {simulated("TestEveryShardParksOnItsAnchor", "lose their majority"),
 			edit{"core/planner/anchors.go", "anchorCeiling = 8", "anchorCeiling = 0"}},
 		"salvage orders flood a voter": {simulated("TestSalvageOrdersToAVoterAreSpacedOut", "orders to the last voter"),

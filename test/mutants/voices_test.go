@@ -14,7 +14,7 @@ var voiceMutants = []struct {
 		{"core/replica/doubt.go", "!v.admissions.Supersede(m.From, m.Token)", "!v.r.state.Admissions.Supersede(m.From, m.Token)"},
 	}},
 	{"admitting a twin that cannot be admitted", "twin_before_the_leader_knows", "a twin silenced a voter that its shard needs", []edit{
-		{"core/replica/admission.go", "f.trial.probe != 0 && l.holds(f.trial.probe)", "f.trial.probe != 0"},
+		{"core/replica/admission.go", "f.Admission.Probe != 0 && l.holds(f.Admission.Probe)", "f.Admission.Probe != 0"},
 	}},
 	{"no wait for the fifth voter", "two_old_disks", notLinearizable, []edit{
 		{"core/replica/doubt.go", " && v.r.MayGiveUpOnAbsent() {", " {"},

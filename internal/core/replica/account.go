@@ -22,7 +22,7 @@ type account struct {
 }
 
 func (a *account) serves() wire.Service {
-	able := a.l.members((*follower).able)
+	able := a.l.members((*follower).Able)
 	switch c := a.l.config(); {
 	case !c.Quorum(able) || a.l.saved < a.l.first:
 		return wire.ServesNothing
@@ -37,7 +37,7 @@ func (a *account) serves() wire.Service {
 // accountable reports whether a leader knows enough to report. A new one gives
 // its slower followers a moment, or it would call them behind after every election.
 func (a *account) accountable() bool {
-	return a.version != 0 || a.l.ready() && (a.r.now()-a.l.since >= lazyInterval || a.l.members(func(f *follower) bool { return f.able() && f.match < a.l.first }) == 0)
+	return a.version != 0 || a.l.ready() && (a.r.now()-a.l.since >= lazyInterval || a.l.members(func(f *follower) bool { return f.Able() && f.Match < a.l.first }) == 0)
 }
 
 func (a *account) update() {
@@ -65,9 +65,9 @@ func (a *account) report() wire.ShardReport {
 	a.update()
 	a.bytes, a.load = a.r.state.Ledger.Bytes, a.measured
 	report := wire.ShardReport{Shard: a.r.shard, Term: a.l.term, Config: *a.l.config(), Service: a.service, Bytes: a.bytes, Load: a.load}
-	for i := range a.l.followers {
+	for i := range a.l.replication.Followers {
 		if a.behind.Has(i) {
-			report.Behind = append(report.Behind, a.l.followers[i].id)
+			report.Behind = append(report.Behind, a.l.replication.Followers[i].ID)
 		}
 	}
 	return report

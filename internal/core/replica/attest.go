@@ -66,16 +66,15 @@ func (o office) ServerMayLack(p wire.Poll, index uint64) bool {
 		return true
 	}
 	index = min(index, l.r.Applied()) // its own value would be no newer
-	f, known := &l.followers[at], uint64(0)
+	f, known := &l.replication.Followers[at], uint64(0)
 	if p.Committed.Term == l.term {
 		known = p.Committed.Index
 	}
-	if f.able() && min(f.match, max(f.knownCommit(l.r.now()), known)) >= index {
+	if f.Able() && min(f.Match, max(f.KnownCommit(l.r.now()), known)) >= index {
 		return false
 	}
-	if f.told >= index { // one small frame now spares the key's next readers a value across zones
-		l.r.host.Out.Hurry(f.peer.Contact())
-		f.tell(f.told, l.r.now(), false)
+	if f.SentCommit() >= index { // one small frame now spares the key's next readers a value across zones
+		l.replication.HurryCommit(f)
 	}
 	return true
 }

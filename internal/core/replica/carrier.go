@@ -171,11 +171,11 @@ func (c *carriage) end(r *Replica, led bool) wire.LogEnd {
 
 // mayCarry reports whether a retired member must stay one, and so get every write. No copy lasts yet, and it may be the only one that can hand the shard on.
 func mayCarry(l *leader, i int) bool {
-	c, f := l.config(), &l.followers[i]
-	return c.Members[i].Retired && len(c.Members) < cluster.MaxMembers && f.present() && f.peer.Doomed() && imperilled(l.r) && !l.r.keeping().Lasts
+	c, f := l.config(), &l.replication.Followers[i]
+	return c.Members[i].Retired && len(c.Members) < cluster.MaxMembers && f.Present() && f.Peer.Doomed() && imperilled(l.r) && !l.r.keeping().Lasts
 }
 
 // carried reports whether a leader must leave its log as it is, and the salvaged copies where they are.
 func carried(l *leader) bool {
-	return l.r.carriage.since != 0 && !slices.ContainsFunc(l.followers, func(f follower) bool { return l.caughtUp(&f) && !f.peer.Doomed() })
+	return l.r.carriage.since != 0 && !slices.ContainsFunc(l.replication.Followers, func(f follower) bool { return l.caughtUp(&f) && !f.Peer.Doomed() })
 }

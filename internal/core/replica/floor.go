@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/replica/replication"
 )
 
 // floor is a leader's word on how far every voter that answers has the log. Only a leader knows who lags, but any
@@ -13,25 +13,10 @@ type floor struct {
 	heard time.Duration
 }
 
-// floorOf returns the index for a leader's appends to carry.
-func floorOf(l *leader) uint64 {
-	log, index := &l.r.log, l.last
-	for i := range l.followers {
-		switch f := &l.followers[i]; {
-		case l.config().Members[i].Role == cluster.Learner || !f.storing() || f.move.Fetching():
-		case f.match == 0: // it has yet to answer this leader
-			index = min(index, max(log.floor.index, log.prevIndex))
-		case f.match >= log.prevIndex:
-			index = min(index, f.match)
-		}
-	}
-	return index
-}
-
 // lower returns the index after which a follower keeps the log, if it would otherwise keep it after another.
 // The last append of a shard that has gone quiet is never followed by a higher floor, so the word lapses.
 func (f floor) lower(keep uint64, now time.Duration) uint64 {
-	if f.index == 0 || now-f.heard >= silenceBorne {
+	if f.index == 0 || now-f.heard >= replication.SilenceBorne {
 		return keep
 	}
 	return min(keep, f.index)

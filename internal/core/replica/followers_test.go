@@ -18,18 +18,18 @@ func TestALateRejectionFromANewMemberCostsNoSnapshot(t *testing.T) {
 		w.do(words[0], words[1:])
 	}
 	l := w.machine("1").replica().leader
-	f := &l.followers[len(l.followers)-1]
-	if f.move.Fetching() || !f.trial.pending() {
-		t.Fatalf("the member is %v, and awaits its admission: %t", f.move.Stage(), f.trial.pending())
+	f := &l.replication.Followers[len(l.replication.Followers)-1]
+	if f.Move.Fetching() || !f.Admission.Pending() {
+		t.Fatalf("the member is %v, and awaits its admission: %t", f.Move.Stage(), f.Admission.Pending())
 	}
-	rejection := wire.ShardMessage{Kind: wire.AppendReply, From: f.id, Term: l.term, Doubt: f.trial.doubt, Standing: f.trial.standing, Index: f.match, Reject: true}
+	rejection := wire.ShardMessage{Kind: wire.AppendReply, From: f.ID, Term: l.term, Doubt: f.Admission.Doubt, Standing: f.Admission.Standing, Index: f.Match, Reject: true}
 	l.onFollowerMessage(&rejection)
-	if f.move.Fetching() {
+	if f.Move.Fetching() {
 		t.Error("it must fetch again, for an entry that it has since acknowledged")
 	}
 	rejection.Doubt += 2
 	l.onFollowerMessage(&rejection)
-	if !f.move.Fetching() {
+	if !f.Move.Fetching() {
 		t.Error("another incarnation lacks that entry, and need not fetch")
 	}
 }

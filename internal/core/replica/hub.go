@@ -102,7 +102,7 @@ func (e *election) passOnAnswer(from cluster.NodeID, m *wire.ShardMessage) {
 // feedsHub reports whether a new leader that reaches no quorum has yet to give its log to a voter that it does reach.
 func (l *leader) feedsHub() bool {
 	behind := l.members(func(f *follower) bool {
-		return f.id != l.r.ID() && f.present() && max(f.match, f.trial.claimed) < l.first
+		return f.ID != l.r.ID() && f.Present() && max(f.Match, f.Admission.Claimed) < l.first
 	})
 	return !l.ready() && behind&l.config().Voting() != 0
 }

@@ -34,7 +34,7 @@ func (a *ageing) tick(last uint64, now time.Duration) {
 // replaces silent voters cannot, unless they return. After a loss thousands of shards take that step at once.
 func (l *leader) needsMuster(next *cluster.Config) bool {
 	demotesLive := slices.ContainsFunc(next.Members, func(m cluster.Member) bool {
-		return m.Role == cluster.Outgoing && !l.follower(m.ID).peer.Silent()
+		return m.Role == cluster.Outgoing && !l.follower(m.ID).Peer.Silent()
 	})
 	return next.Joint() && (demotesLive || next.Voters(cluster.Incoming)/2 > next.Voters(cluster.Outgoing)/2)
 }
@@ -50,20 +50,20 @@ func (l *leader) beginMuster(next cluster.Config) {
 
 // absent reports whether a follower is a new voter that has yet to answer, or to acknowledge entries that a lazy one should have by now.
 func (m *muster) absent(f *follower) bool {
-	member := m.next.Member(f.id)
-	return member != nil && member.Role&cluster.Incoming != 0 && (f.confirmed < m.round || f.match < m.due)
+	member := m.next.Member(f.ID)
+	return member != nil && member.Role&cluster.Incoming != 0 && (f.Confirmed < m.round || f.Match < m.due)
 }
 
 // callEnough asks a bare majority, if the old voters have one to give.
 func (l *leader) callEnough() {
 	m := l.muster
 	lacking := m.next.Voters(cluster.Incoming)/2 + 1
-	if self := l.follower(l.r.ID()); self.able() && m.absent(self) {
+	if self := l.follower(l.r.ID()); self.Able() && m.absent(self) {
 		lacking--
 	}
 	var chosen []*follower
 	for _, i := range l.rounds.askingOrder() {
-		if f := &l.followers[i]; len(chosen) < lacking && l.caughtUp(f) && m.absent(f) && !f.peer.Suspect(l.r.now()) {
+		if f := &l.replication.Followers[i]; len(chosen) < lacking && l.caughtUp(f) && m.absent(f) && !f.Peer.Suspect(l.r.now()) {
 			chosen = append(chosen, f)
 		}
 	}
@@ -72,15 +72,15 @@ func (l *leader) callEnough() {
 		return
 	}
 	for _, f := range chosen {
-		l.send(f, wire.ReadIndex, m.round)
+		l.replication.Send(f, wire.ReadIndex, m.round)
 	}
 }
 
 func (l *leader) callAll() {
 	l.muster.asked = l.r.now()
-	for i := range l.followers {
-		if f := &l.followers[i]; f.id != l.r.ID() && f.able() && l.muster.absent(f) {
-			l.send(f, wire.ReadIndex, l.rounds.round)
+	for i := range l.replication.Followers {
+		if f := &l.replication.Followers[i]; f.ID != l.r.ID() && f.Able() && l.muster.absent(f) {
+			l.replication.Send(f, wire.ReadIndex, l.rounds.round)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (l *leader) callAll() {
 func (l *leader) mustered(hopeful bool) bool {
 	next, count := &l.muster.next, 0
 	for _, m := range next.Members {
-		if f := l.follower(m.ID); m.Role&cluster.Incoming != 0 && f.able() && (hopeful || f.id == l.r.ID() || !l.muster.absent(f)) {
+		if f := l.follower(m.ID); m.Role&cluster.Incoming != 0 && f.Able() && (hopeful || f.ID == l.r.ID() || !l.muster.absent(f)) {
 			count++
 		}
 	}
@@ -113,9 +113,9 @@ func (l *leader) tickMuster() {
 		l.reconsider()
 	case l.r.now()-m.asked >= l.r.suspicionTimeout()/3:
 		l.callAll()
-		for i := range l.followers {
-			if f := &l.followers[i]; f.able() && m.absent(f) {
-				l.r.host.Roster.Check(f.peer.ID)
+		for i := range l.replication.Followers {
+			if f := &l.replication.Followers[i]; f.Able() && m.absent(f) {
+				l.r.host.Roster.Check(f.Peer.ID)
 			}
 		}
 	}

@@ -108,17 +108,17 @@ func (p *parkingLine) advance(now time.Duration) {
 func (p *parkingLine) add(l *leader) {
 	h, ahead := l.r.host, writeOffAhead(l)
 	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
-	for i := range l.followers {
-		if f := &l.followers[i]; f.able() && l.config().Members[i].Role&cluster.Incoming != 0 && !h.takenWithin(f.peer, ahead) {
-			deadlines = append(deadlines, h.deadline(f.peer))
+	for i := range l.replication.Followers {
+		if f := &l.replication.Followers[i]; f.Able() && l.config().Members[i].Role&cluster.Incoming != 0 && !h.takenWithin(f.Peer, ahead) {
+			deadlines = append(deadlines, h.deadline(f.Peer))
 		}
 	}
 	if slices.Sort(deadlines); len(deadlines) == 0 {
 		return
 	}
 	due, hope := deadlines[max(len(deadlines)-1-cluster.SavePools, 0)], 0
-	for i := range l.followers {
-		if f := &l.followers[i]; !f.peer.Silent() && h.deadline(f.peer) > due {
+	for i := range l.replication.Followers {
+		if f := &l.replication.Followers[i]; !f.Peer.Silent() && h.deadline(f.Peer) > due {
 			hope++
 		}
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
 	"github.com/spotkv/spotkv/internal/core/replica/move"
+	"github.com/spotkv/spotkv/internal/core/replica/replication"
 	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
@@ -137,28 +137,19 @@ func (as *Arrivals) honour(shard cluster.ShardID, s *State) error {
 	return nil
 }
 
-// pledge is a leader's record of what the node of a fetching member has last said. It is zero until that has.
-type pledge struct {
-	least, reach uint64
-	// full means that it has no memory for more.
-	full bool
-	// awaited is since when entries have been on their way, or zero, and resend when they are taken for lost.
-	awaited, resend time.Duration
-}
-
-// flows reports whether a new write would soon be pledged too.
-func (p *pledge) flows(l *leader) bool {
-	return p.reach != 0 && p.reach >= l.r.log.prevIndex && !p.full && (p.awaited == 0 || l.r.now()-p.awaited < behindAfter)
+// pledgeFlows reports whether a new write would soon be pledged too.
+func pledgeFlows(l *leader, p *replication.Pledge) bool {
+	return p.Reach != 0 && p.Reach >= l.r.log.prevIndex && !p.Full && (p.Awaited == 0 || l.r.now()-p.Awaited < replication.BehindAfter)
 }
 
 func (l *leader) onPledge(f *follower, m *wire.ShardMessage) {
-	if !f.move.Fetching() {
+	if !f.Move.Fetching() {
 		return
 	}
-	if m.Index != f.pledge.reach {
-		f.pledge = pledge{reach: m.Index}
+	if m.Index != f.Pledge.Reach {
+		f.Pledge = replication.Pledge{Reach: m.Index}
 	}
-	f.pledge.least, f.pledge.full = m.Hint, m.Reject
+	f.Pledge.Least, f.Pledge.Full = m.Hint, m.Reject
 	l.r.touch()
 	l.answerSaved()
 }
@@ -166,24 +157,24 @@ func (l *leader) onPledge(f *follower, m *wire.ShardMessage) {
 // sendSequels sends the applied entries to the copies that answers wait for, one message at a time.
 func sendSequels(l *leader) {
 	lacking := l.members(func(f *follower) bool {
-		p := &f.pledge
-		return p.reach != 0 && p.reach >= l.r.log.prevIndex && p.reach < l.r.Applied() && l.r.now() >= p.resend
+		p := &f.Pledge
+		return p.Reach != 0 && p.Reach >= l.r.log.prevIndex && p.Reach < l.r.Applied() && l.r.now() >= p.Resend
 	})
 	if lacking == 0 {
 		return
 	}
 	lacking &= awaitedCopies(l)
-	for i := range l.followers {
-		if f := &l.followers[i]; lacking.Has(i) {
-			entries := raftView{l.r}.Entries(f.pledge.reach+1, l.r.Applied()+1, serve.FullEntryBytes)
+	for i := range l.replication.Followers {
+		if f := &l.replication.Followers[i]; lacking.Has(i) {
+			entries := raftView{l.r}.Entries(f.Pledge.Reach+1, l.r.Applied()+1, serve.FullEntryBytes)
 			if len(entries) == 0 {
 				continue // until the spool has read them
 			}
-			if f.pledge.awaited == 0 {
-				f.pledge.awaited = l.r.now()
+			if f.Pledge.Awaited == 0 {
+				f.Pledge.Awaited = l.r.now()
 			}
-			f.pledge.resend = l.r.now() + max(move.OrderInterval+l.queue.crossing(entry.Memory(entries)), l.r.now()-f.pledge.awaited)
-			l.r.send(&wire.ShardMessage{Kind: wire.Sequel, To: f.id, Entries: entries})
+			f.Pledge.Resend = l.r.now() + max(move.OrderInterval+l.replication.TimeToSend(entry.Memory(entries)), l.r.now()-f.Pledge.Awaited)
+			l.r.send(&wire.ShardMessage{Kind: wire.Sequel, To: f.ID, Entries: entries})
 		}
 	}
 }

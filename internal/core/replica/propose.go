@@ -21,7 +21,7 @@ func (l *leader) noteProposal(err error, bytes int) {
 	}
 	l.last++
 	l.serving.Proposed(l.last)
-	l.unapplied += entry.Overhead + bytes
+	l.replication.OnProposed(entry.Overhead + bytes)
 	l.r.touch()
 	l.r.doze()
 }
@@ -37,9 +37,9 @@ func (l *leader) answerSaved() {
 	if l.config().Sealed {
 		l.saved = applied // every write was saved before parking, and none came since
 	}
-	for i := 0; i < len(l.followers) && l.saved < applied; i++ {
-		index := min(l.followers[i].match, applied)
-		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.match >= index && !f.trial.pending() })) {
+	for i := 0; i < len(l.replication.Followers) && l.saved < applied; i++ {
+		index := min(l.replication.Followers[i].Match, applied)
+		if index > l.saved && l.config().Saves(l.members(func(f *follower) bool { return f.Match >= index && !f.Admission.Pending() })) {
 			l.saved = index
 			if l.config().Joint() {
 				l.reconsider() // a transfer may have waited for the new voters

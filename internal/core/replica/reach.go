@@ -25,7 +25,7 @@ func (l *leader) newcomer(o *wire.Order) *roster.Peer {
 	case o.Action == wire.AddReplica && !o.Standby:
 		return l.r.host.Roster.Get(o.Node)
 	case o.Action == wire.Promote && standby >= 0:
-		return l.followers[standby].peer
+		return l.replication.Followers[standby].Peer
 	}
 	return nil
 }

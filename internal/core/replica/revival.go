@@ -52,7 +52,7 @@ func (h *Host) SetFormat(format cluster.Format) {
 // noteAdmission is for a leader that is about to count a doubtful voter. If those decide, it owes a revival even if it has never stopped.
 func noteAdmission(l *leader) {
 	founding := l.r.voice.tokens.latestApplied == 0
-	if !founding && !l.config().Quorum(l.members(func(f *follower) bool { return !f.trial.pending() })) {
+	if !founding && !l.config().Quorum(l.members(func(f *follower) bool { return !f.Admission.Pending() })) {
 		l.r.oweRevival()
 	}
 }

@@ -19,12 +19,12 @@ func (l *leader) lacksSpace() bool {
 // A full standby is dropped instead.
 func (l *leader) heldBackBy(short func(*cluster.Machine) bool) bool {
 	full := l.members(func(f *follower) bool {
-		return f.present() && short(&f.peer.Machine) && !l.config().Member(f.id).Standby
+		return f.Present() && short(&f.Peer.Machine) && !l.config().Member(f.ID).Standby
 	})
 	if full == 0 {
 		return false
 	}
-	storing := l.members(func(f *follower) bool { return f.present() && !f.peer.Ailing })
+	storing := l.members(func(f *follower) bool { return f.Present() && !f.Peer.Ailing })
 	return full&storing != 0 || !l.config().Saves(storing)
 }
 
@@ -33,9 +33,9 @@ func isRetired(m *cluster.Member) bool { return m.Retired }
 // needsRetired reports whether a former voter must keep its rows. Two of three voters commit the change
 // that drops a fourth, so until the third has it too, a write that the fourth saved may lack its third copy.
 func (l *leader) needsRetired(i int) bool {
-	c, f := l.config(), &l.followers[i]
-	return c.Members[i].Retired && c.Voters(cluster.Incoming) == cluster.SavePools && f.present() && !f.peer.Departing() &&
-		!c.Saves(l.members(func(f *follower) bool { return f.match >= max(l.configIndex, l.first) && !f.trial.pending() }))
+	c, f := l.config(), &l.replication.Followers[i]
+	return c.Members[i].Retired && c.Voters(cluster.Incoming) == cluster.SavePools && f.Present() && !f.Peer.Departing() &&
+		!c.Saves(l.members(func(f *follower) bool { return f.Match >= max(l.configIndex, l.first) && !f.Admission.Pending() }))
 }
 
 // absentAfter keeps a voter's restart or brief pause from making an ailing one needed.

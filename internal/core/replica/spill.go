@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -119,8 +120,8 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 		r.dropRuns(r.log.runAt(run.last + 1))
 	case r.leader != nil:
 		s.open, s.entries = run, entries
-		for i := range r.leader.followers {
-			if f := &r.leader.followers[i]; f.id != r.ID() && f.present() && !f.move.Fetching() && f.match < run.last {
+		for i := range r.leader.replication.Followers {
+			if f := &r.leader.replication.Followers[i]; f.ID != r.ID() && f.Present() && !f.Move.Fetching() && f.Match < run.last {
 				r.leader.feed(f)
 			}
 		}
@@ -134,14 +135,39 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 // next. Raft sends one append for each answer to a heartbeat.
 func (l *leader) feed(f *follower) {
 	s := &l.r.host.checkpoints.spool
-	_, probing := l.r.raft.Progress(f.id)
+	_, probing := l.r.raft.Progress(f.ID)
 	for s.served = 0; ; {
 		before := s.served
-		l.resend(f)
+		l.replication.Resend(f)
 		if probing || s.served <= before {
 			return
 		}
 	}
+}
+
+// wantedFrom returns the indexes after which other members need the log: lagging
+// for any that does, and keep for those that it is worth the spool.
+func (r *Replica) wantedFrom() (lagging, keep uint64) {
+	if r.leader != nil {
+		r.leader.followCatchUps()
+	}
+	last := r.log.last()
+	lagging, keep = last, cmp.Or(r.log.keepFrom, last)
+	if r.leader == nil {
+		keep = r.log.floor.lower(keep, r.now())
+	} else {
+		var spooled uint64
+		lagging, spooled = r.leader.replication.WantedFrom()
+		keep = min(r.sparing.feed.lower(r, keep), spooled)
+	}
+	if !r.host.replication.Cramped && r.Unreadable() {
+		keep = min(keep, r.log.prevIndex) // it can give no snapshot, and the only sound rows may be a laggard's
+	}
+	// A follower's spool only saves a second snapshot, should it come to lead.
+	if r.host.Disk.Free() < int64(r.host.Memory.Log) || (r.host.replication.Cramped && r.leader == nil) {
+		return min(lagging, keep), last
+	}
+	return min(lagging, keep), keep
 }
 
 // tidySpool forgets the runs that nobody wants any more.
@@ -155,8 +181,8 @@ func (r *Replica) tidySpool() {
 // SetRoom takes the bytes that the disk can spare before the machine is nearly full. One trim may
 // spool all the log in memory. With less room than that, only what a voter needs is spooled.
 func (h *Host) SetRoom(bytes int64) {
-	was := h.cramped
-	if h.cramped = bytes < int64(h.Memory.Log); h.cramped && !was {
+	was := h.replication.Cramped
+	if h.replication.Cramped = bytes < int64(h.Memory.Log); h.replication.Cramped && !was {
 		for _, r := range h.ordered {
 			r.tidySpool()
 		}

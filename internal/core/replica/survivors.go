@@ -28,9 +28,9 @@ const (
 // thirdDeadline returns when all the voters that have saved some write may be gone, or noDeadline.
 func thirdDeadline(l *leader) cluster.Millis {
 	deadlines := make([]cluster.Millis, 0, cluster.MaxMembers)
-	for i := range l.followers {
-		if f := &l.followers[i]; f.peer != nil && f.peer.Doomed() && (f.able() || f.match > l.kept) && l.config().Members[i].Role&cluster.Incoming != 0 {
-			deadlines = append(deadlines, l.r.host.deadline(f.peer))
+	for i := range l.replication.Followers {
+		if f := &l.replication.Followers[i]; f.Peer != nil && f.Peer.Doomed() && (f.Able() || f.Match > l.kept) && l.config().Members[i].Role&cluster.Incoming != 0 {
+			deadlines = append(deadlines, l.r.host.deadline(f.Peer))
 		}
 	}
 	if len(deadlines) < cluster.SavePools {
@@ -88,17 +88,17 @@ func survivorsOf(l *leader) iter.Seq[survivors] {
 func survivorsPast(l *leader, due cluster.Millis) (s survivors, next cluster.Millis) {
 	h := l.r.host
 	s, next = survivors{due: due, away: absenteeOutlasts(l.r, due), pledged: math.MaxUint64}, noDeadline
-	for i := range l.followers {
-		f := &l.followers[i]
-		if f.contact == refusing || !h.diskOutlasts(f.peer, due) {
+	for i := range l.replication.Followers {
+		f := &l.replication.Followers[i]
+		if f.Refuses() || !h.diskOutlasts(f.Peer, due) {
 			continue
 		}
-		has := max(f.match, f.trial.claimed)
-		switch s.durable, next = max(s.durable, has), min(next, h.deadline(f.peer)); {
-		case !f.storing():
+		has := max(f.Match, f.Admission.Claimed)
+		switch s.durable, next = max(s.durable, has), min(next, h.deadline(f.Peer)); {
+		case !f.Storing():
 			s.away = true
-		case f.move.Fetching():
-			s.copying, s.coming, s.pledged = s.copying.With(i), max(s.coming, f.pledge.least), min(s.pledged, f.pledge.reach)
+		case f.Move.Fetching():
+			s.copying, s.coming, s.pledged = s.copying.With(i), max(s.coming, f.Pledge.Least), min(s.pledged, f.Pledge.Reach)
 		default:
 			s.following, s.coming = s.following.With(i), max(s.coming, has)
 		}
@@ -182,22 +182,20 @@ func listOwed(l *leader, next *cluster.Config) {
 func shortenCatchUps(l *leader) {
 	h, log, size := l.r.host, &l.r.log, l.r.state.Ledger.Bytes
 	due := thirdDeadline(l)
-	for i := 0; i < len(l.followers) && due != noDeadline; i++ {
-		f := &l.followers[i]
-		has := max(f.match, log.prevIndex)
-		if f.id == l.r.ID() || !f.present() || f.move.Fetching() || h.deadline(f.peer) <= due.Add(parkAhead) ||
+	for i := 0; i < len(l.replication.Followers) && due != noDeadline; i++ {
+		f := &l.replication.Followers[i]
+		has := max(f.Match, log.prevIndex)
+		if f.ID == l.r.ID() || !f.Present() || f.Move.Fetching() || h.deadline(f.Peer) <= due.Add(parkAhead) ||
 			int64(log.bytesAfter(has, l.r.Applied())) <= 2*max(size, leastLead) {
 			continue
 		}
 		half := (has + l.r.Applied()) / 2
 		s, _ := survivorsPast(l, due)
-		if races := f.move.Restoring() && s.durable >= l.kept; !races {
-			f.skipsUntil = h.now + 3*lazyInterval
-			term, _ := log.term(half)
-			l.r.send(&wire.ShardMessage{Kind: wire.Append, To: f.id, Term: l.term, Index: half, LogTerm: term})
+		if races := f.Move.Restoring() && s.durable >= l.kept; !races {
+			l.replication.Pause(f, h.now+3*lazyInterval, half)
 		}
-		h.Out.Control(f.peer.Contact(), &wire.Fetch{
-			Shard: l.r.shard, Depth: l.config().Depth, Replica: f.id, Leader: l.r.ID(), MinIndex: half, Bytes: size, Skipped: l.config().Skipped,
+		h.Out.Control(f.Peer.Contact(), &wire.Fetch{
+			Shard: l.r.shard, Depth: l.config().Depth, Replica: f.ID, Leader: l.r.ID(), MinIndex: half, Bytes: size, Skipped: l.config().Skipped,
 			Urgency: wire.Urgency{Deadline: due}, Sources: []cluster.NodeID{h.self().ID},
 		})
 	}
@@ -217,11 +215,11 @@ func (s *survivors) outrun(l *leader) bool {
 	if s.missed() || s.following|s.copying == 0 {
 		return s.missed()
 	}
-	if s.following == 0 && s.copying&^l.members(func(f *follower) bool { return f.pledge.flows(l) }) != 0 {
+	if s.following == 0 && s.copying&^l.members(func(f *follower) bool { return pledgeFlows(l, &f.Pledge) }) != 0 {
 		return true
 	}
 	lead := float64(max(l.r.state.Ledger.Bytes/leadsInAll, leastLead)) * s.timeLeft(l.r.host).Seconds() / leadTime.Seconds()
-	return !s.following.Has(l.position(l.r.ID())) && float64(l.r.log.bytesAfter(s.coming, l.r.Applied())) >= lead
+	return !s.following.Has(l.replication.Position(l.r.ID())) && float64(l.r.log.bytesAfter(s.coming, l.r.Applied())) >= lead
 }
 
 // bytesAfter is bytesBetween with the spooled entries too.
@@ -232,5 +230,3 @@ func (l *raftLog) bytesAfter(after, until uint64) int {
 	}
 	return bytes
 }
-
-func (f *follower) skips(now time.Duration) bool { return f != nil && now < f.skipsUntil }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"math"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -43,4 +44,27 @@ func (r *Roster) Rescale(trails cluster.Millis) {
 			r.changed(Change{Node: p.ID})
 		}
 	}
+}
+
+const (
+	// NoDeadline is the deadline of a machine without a notice.
+	NoDeadline = cluster.Millis(math.MaxInt64)
+	// ParkAhead is how long before its deadline a machine is written off. Parking
+	// takes milliseconds, but a cloud's deadline is only approximate.
+	ParkAhead = 3 * time.Second
+	// deadlineSlack is how late a deadline in running time may be. Those are the same for all who compare them.
+	deadlineSlack = 100 * time.Millisecond
+)
+
+// Deadline returns when a machine is taken, on a node whose running time is now. That time may trail the machine's,
+// as it does until a majority of the cell has been heard. So the machine's own count prevails where it is clearly shorter.
+func (r *Roster) Deadline(p *Peer, now cluster.Millis) cluster.Millis {
+	if p == nil || !p.Doomed() {
+		return NoDeadline
+	}
+	left, known := r.NoticeLeft(p)
+	if known && p.Deadline.Sub(now)-left > deadlineSlack {
+		return now.Add(left)
+	}
+	return p.Deadline
 }

@@ -32,7 +32,7 @@ type backlogs struct {
 
 // writeRate returns the bytes a second that the node's leaders may write, or zero for no limit.
 // Each backlog lowers it as it grows, so it settles where the slowest part keeps up.
-// A member that is catching up slows only its own shard (catchup.go).
+// A member that is catching up slows only its own shard (replication/catchup.go).
 func (b backlogs) writeRate() int64 {
 	forSpace := float64(b.free) / fillTime.Seconds()
 	forMemory := 2 * (1 - b.unstored) * mostWriteRate // the first half of it is no worry

@@ -29,7 +29,7 @@ func TestWritesGoAroundAStoppedVoterAtNoCost(t *testing.T) {
 	stopped.stopped = false
 	team.run(5*storyStep, 1)
 	team.members[4].stopped = true // its stand-in
-	if _, waiting := cost(); waiting > calmWaiting || len(team.members[0].hurries.late) > 0 || team.members[0].Replica(0).Term() != term {
+	if _, waiting := cost(); waiting > calmWaiting || team.members[0].replication.Late(team.members[0].Roster.Get(stopped.self().ID)) || team.members[0].Replica(0).Term() != term {
 		t.Errorf("it is not back in its team: %d writes wait", waiting)
 	}
 }
@@ -53,7 +53,7 @@ func TestLazyMembersSpeakOnlyWithinTheirZonesAndSeldom(t *testing.T) {
 	}
 	for _, m := range team.members {
 		for _, r := range m.Replicas() {
-			if l := team.leaderOf(r.shard).Replica(r.shard).leader; r.Applied() != l.last || l.follower(r.ID()).match != l.last {
+			if l := team.leaderOf(r.shard).Replica(r.shard).leader; r.Applied() != l.last || l.follower(r.ID()).Match != l.last {
 				t.Fatalf("%v is behind %v", r, l)
 			}
 		}
