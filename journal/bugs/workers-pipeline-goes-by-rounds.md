@@ -17,6 +17,8 @@ a read that stands *between two writes* gets a token too, which records its repl
 
 Patient and ordinary commands now share calls too. Without that, a pipeline that alternates between the two kinds of key would have become the slow one.
 
+500 pairs of `SET` and `GET` on keys of RQ's took 26 and 19 ms, against 2,173 and 1,722 ms on release 0.9. Those are medians of five, in two alternating runs on a crowded machine.
+
 **What failed.** At first a recorded read counted as a write in every respect, so it was refused behind a failed write on its tag. The simulation's mixed callers found that in 19 of 60 seeds.
 
 **Test.** The open test is now `TestAPipelineThatAlternatesTakesFewCalls`. `TestARepeatedReadSeesNoWriteBehindIt` has two plants, and `TestAShutShardServesTheReadsBetweenPatientWrites` covers a cluster that follows another.

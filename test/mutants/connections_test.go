@@ -32,6 +32,7 @@ func TestConnectionMutants(t *testing.T) {
 func TestWorkerMutants(t *testing.T) {
 	t.Parallel()
 	const inOrder, workers, mixed = "^TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder$", "^TestSimulation$/workers", "^TestSimulation$/mixed"
+	const beforePause = "^TestAWriteThatWasReadJustBeforeAPauseDoesNotLandAfterIt$"
 	const longStall, swept = "^TestAWriteInDoubtOutlastsALongStall$", "^TestAWriteWhoseTokenWasSweptIsNotRepeated$"
 	for name, m := range map[string]struct {
 		test, prints string
@@ -46,6 +47,8 @@ func TestWorkerMutants(t *testing.T) {
 			edit{"redis/conn/workers.go", "case behindFailure && i > lastApplied:", "case behindFailure && lastApplied > -2:"}},
 		"patience that outlasts its command": {mixed, "outlasted its hold",
 			edit{"redis/conn/workers.go", "(c.wishes.patient ||", "(c.patient || c.wishes.patient ||"}},
+		"a pause behind a read that goes unseen": {beforePause, "it has landed", edit{"redis/conn/input.go", "|| p.now-in.lentAt >", "|| a.At-in.lentAt >"}},
+		"a pause within a turn that goes unseen": {beforePause, "it has landed", edit{"redis/conn/pauses.go", "p.now-began <= p.shared.WriteHold", "began <= p.now"}},
 		"a resend that is taken for a new write": {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
 		"an expired token that does not count":   {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.record = h.stored", ""}},
 		"a horizon that leaps over an outage": {longStall, "UNKNOWN",

@@ -45,7 +45,8 @@ func (t Traffic) patience() time.Duration { return 2*t.RoundTrip + probeSlack }
 
 // recheck looks at the connection's own socket before calls start, unless that was done just now.
 func (p *pipeline) recheck() {
-	if p.now = p.shared.Mono(); p.hungUp || p.now-p.sight.checked < FreshFor {
+	p.readClock()
+	if p.hungUp || p.now-p.sight.checked < FreshFor {
 		return
 	}
 	p.sight.checked = p.now

@@ -98,8 +98,8 @@ func (c *Conn) readsAhead() bool {
 // Receive takes in that some bytes have been read into the Space. Every close that was to be seen after that read must have been told to its connection.
 func (c *Conn) Receive(n int, a Arrival) {
 	in, p := &c.in, &c.pipe
-	// Input that waited to be accepted, or while a thread was asking for it, shows that the gateway stood still.
-	stoodStill := a.From == 0 || a.At-in.lentAt > p.shared.WriteHold
+	// The gateway may have stood still if the input waited to be accepted, or if its read was asked for long ago. That includes the time since the read.
+	stoodStill := a.From == 0 || p.now-in.lentAt > p.shared.WriteHold
 	ahead := in.ahead
 	if in.ahead, in.lentAt, p.sight.checked = nil, 0, a.At; in.over {
 		return

@@ -1,6 +1,9 @@
 package conn
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A gateway that stands still sounds no client, and its machine may lose a close. Afterwards a client that waits looks like one that has
 // gone on elsewhere. Ordinary writes are then refused. Patient writes wait, and their client is sounded, until its kernel would have sent the close again.
@@ -51,6 +54,25 @@ func (p *pause) noteInput(at time.Duration, idle bool) {
 func (p *pipeline) noteStale(age time.Duration) {
 	p.bans.addStale()
 	p.retries.pause.note(p.now-age, p.now)
+}
+
+// readClock brings the turn's time up to date. If the gateway has stood still within the turn, the writes that it has yet to send are stale.
+func (p *pipeline) readClock() {
+	began := p.now
+	p.now = p.shared.Mono()
+	if p.now-began <= p.shared.WriteHold {
+		return
+	}
+	p.noteStale(p.now - began)
+	for l := range p.allLanes {
+		for _, o := range l.ops[l.sent:] {
+			if o.write && !o.patient {
+				p.refuse(o, errStale)
+			}
+		}
+		l.ops = slices.DeleteFunc(l.ops, (*op).answered)
+	}
+	p.advance()
 }
 
 // notePause is for the start of a turn.

@@ -36,6 +36,9 @@ type socket struct {
 	wakeAt                  time.Duration
 	done                    bool
 
+	// The whole gateway stands still for so long after each read, or in the turn that handles it.
+	stopsAfterRead, stopsInTurn time.Duration
+
 	// partial is what the client has of its next reply. onReply may be nil.
 	partial []byte
 	replies []resp.Value
@@ -148,7 +151,12 @@ func (s *socket) readInput() {
 		s.turn(s.conn.Backlogged)
 	}
 	s.w.look()
-	s.turn(func() { s.conn.Receive(n, a); s.conn.Handle() })
+	time.Sleep(s.stopsAfterRead)
+	s.turn(func() {
+		s.conn.Receive(n, a)
+		time.Sleep(s.stopsInTurn)
+		s.conn.Handle()
+	})
 }
 
 // look is what a driver does between a read and Receive.

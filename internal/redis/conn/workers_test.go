@@ -156,6 +156,29 @@ func TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway(t *testing.T) {
 	}
 }
 
+// Its client gives up in the pause, and the close is lost.
+func TestAWriteThatWasReadJustBeforeAPauseDoesNotLandAfterIt(t *testing.T) {
+	const pause = 20 * time.Second
+	for _, c := range []struct {
+		key               string
+		afterRead, inTurn time.Duration
+	}{{"rq:n", pause, 0}, {"rq:n", 0, pause}, {"cart", pause, 0}, {"cart", 0, pause}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			s := w.dial()
+			s.ask("ping")
+			s.stopsAfterRead, s.stopsInTurn = c.afterRead, c.inTurn
+			s.send("incr " + c.key)
+			w.run(pause + 10*time.Second)
+			s.stopsAfterRead, s.stopsInTurn = 0, 0
+			if w.dial().ask("exists "+c.key) != "0" || (c.key == "cart" && !strings.Contains(fmt.Sprint(s.replies), notApplied)) {
+				t.Errorf("%+v: it has landed, or got %s", c, s.replies)
+			}
+			w.finish()
+		})
+	}
+}
+
 // A close that was lost in a pause comes again after at most as long, and if that is lost, after twice that.
 func TestAfterAPauseOfItsGatewayAWorkersWriteLandsUnlessItHasClosed(t *testing.T) {
 	const pause, never = 10 * time.Second, time.Hour
