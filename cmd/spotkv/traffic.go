@@ -20,6 +20,8 @@ type trafficCommand struct {
 	Shards       uint32        `default:"1024" help:"Probe this many equal ranges of the hashes. To reach every shard, give their number, or four times that once they have split."`
 	Duration     time.Duration `default:"1m" help:"How long to send."`
 	Rate         int           `default:"2000" help:"Operations a second."`
+	Pipeline     int           `default:"1" placeholder:"N" help:"Send up to this many requests in one round trip, in order."`
+	Transactions float64       `placeholder:"SHARE" help:"The share of writes that go in a MULTI of two, across tags."`
 	ProbeRate    int           `help:"Probes a second, dealt round the shards (default: a tenth of the rate)."`
 	Uniform      bool          `help:"Choose all keys equally often, instead of by Zipf 0.99."`
 	HotReads     float64       `placeholder:"SHARE" help:"The share of reads that go to one key, which is reported apart."`
@@ -47,7 +49,10 @@ func (c *trafficCommand) Run(ctx context.Context) error {
 		Scenario: "traffic", Description: "Checked traffic to " + strings.Join(c.Addr, ", "), Seed: rand.Uint64N(1 << 53), Outside: true,
 	}
 	generator, err := traffic.New(traffic.Config{
-		Workload: traffic.Workload{Rate: c.Rate, ProbeRate: c.ProbeRate, Uniform: c.Uniform, HotReads: c.HotReads, JSONValues: c.JSONValues},
+		Workload: traffic.Workload{
+			Rate: c.Rate, Pipeline: c.Pipeline, Transactions: c.Transactions,
+			ProbeRate: c.ProbeRate, Uniform: c.Uniform, HotReads: c.HotReads, JSONValues: c.JSONValues,
+		},
 		Gateways: c.Addr, Password: password, Dial: dial,
 		Spec: cluster.Spec{Shards: c.Shards, Cells: 1}, DataBytes: int64(c.DataMB) * 1e6, Seed: r.Seed,
 	})

@@ -82,7 +82,7 @@ func (g *Generator) sweepBatch(c *client, requests []request, failed func(int, e
 		return nil
 	}
 	unexpected := 0
-	c.exchange(requests, func(r request, a answer, sent, ended time.Duration) {
+	c.exchange(requests, false, func(r request, a answer, sent, ended time.Duration) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if r.key < g.keys.recorded {

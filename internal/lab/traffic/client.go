@@ -99,8 +99,8 @@ func (c *client) close() {
 	}
 }
 
-// exchange sends some requests together, once, and reports on each in order.
-func (c *client) exchange(requests []request, report func(r request, a answer, sent, ended time.Duration)) {
+// exchange sends some requests together, once, and reports on each in order. Atomic ones go in a MULTI.
+func (c *client) exchange(requests []request, atomic bool, report func(r request, a answer, sent, ended time.Duration)) {
 	var all answer // once set, the fate of every request that is left
 	home := c.g.gateways[c.home]
 	restarts := home.restarts.Load()
@@ -109,12 +109,12 @@ func (c *client) exchange(requests []request, report func(r request, a answer, s
 	if err != nil {
 		all = answer{failure: Unreachable, detail: err.Error(), restarted: home.restartedSince(restarts)}
 	} else {
-		for _, r := range requests {
-			c.g.keys.encode(c.conn, r)
-		}
+		c.g.keys.encodeAll(c.conn, requests, atomic)
 		sent = c.g.now()
 		if err := errors.Join(c.conn.SetDeadline(time.Now().Add(c.g.cfg.Timeout)), c.conn.Flush()); err != nil {
 			all = lost(err)
+		} else if atomic {
+			all = decodeTransaction(c.conn, len(requests))
 		}
 	}
 	for _, r := range requests {

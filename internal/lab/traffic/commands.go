@@ -41,6 +41,18 @@ type answer struct {
 	restarted bool
 }
 
+func (k *keyspace) encodeAll(c *loadgen.Conn, requests []request, atomic bool) {
+	if atomic {
+		c.Command(1, "MULTI")
+	}
+	for _, r := range requests {
+		k.encode(c, r)
+	}
+	if atomic {
+		c.Command(1, "EXEC")
+	}
+}
+
 func (k *keyspace) encode(c *loadgen.Conn, r request) {
 	name, f, salt, size := k.name(r.key), k.family(r.key), k.salt(r.key, 0), k.size(r.key)
 	format := k.format(r.key)
@@ -68,6 +80,47 @@ func (k *keyspace) encode(c *loadgen.Conn, r request) {
 	}
 }
 
+// failureOf returns the failure that a reply states. It is Unexpected for any reply but the errors that a cluster may give.
+func failureOf(reply loadgen.Reply) ErrorKind {
+	switch {
+	case reply.Type != '-':
+	case bytes.HasPrefix(reply.Data, []byte("NOTAPPLIED")) && bytes.Contains(reply.Data, []byte(Refusal)):
+		return Overloaded
+	case bytes.HasPrefix(reply.Data, []byte("NOTAPPLIED")):
+		return NotApplied
+	case bytes.HasPrefix(reply.Data, []byte("UNKNOWN")):
+		return Unknown
+	}
+	return Unexpected
+}
+
+// decodeTransaction reads a MULTI's replies, up to the head of EXEC's array. If the transaction
+// failed, it returns the fate of all its requests. Otherwise their replies come next.
+func decodeTransaction(c *loadgen.Conn, requests int) answer {
+	outOfStep := func(reply loadgen.Reply) answer {
+		return answer{failure: Unexpected, detail: "in a MULTI: " + reply.String(), hangUp: true}
+	}
+	for range 1 + requests { // OK, and then each QUEUED
+		reply, err := c.Receive()
+		if err != nil {
+			return lost(err)
+		}
+		if reply.Type != '+' {
+			return outOfStep(reply)
+		}
+	}
+	reply, err := c.Receive()
+	switch {
+	case err != nil:
+		return lost(err)
+	case reply.Type == '*' && reply.N == int64(requests):
+		return answer{}
+	case reply.Type == '-':
+		return answer{failure: failureOf(reply), detail: reply.String()}
+	}
+	return outOfStep(reply)
+}
+
 // decode reads the reply to a request.
 func (k *keyspace) decode(c *loadgen.Conn, r request) answer {
 	reply, err := c.Receive()
@@ -76,12 +129,8 @@ func (k *keyspace) decode(c *loadgen.Conn, r request) answer {
 	}
 	f := k.family(r.key)
 	switch {
-	case reply.Type == '-' && bytes.HasPrefix(reply.Data, []byte("NOTAPPLIED")) && bytes.Contains(reply.Data, []byte(Refusal)):
-		return answer{failure: Overloaded, detail: reply.String()}
-	case reply.Type == '-' && bytes.HasPrefix(reply.Data, []byte("NOTAPPLIED")):
-		return answer{failure: NotApplied, detail: reply.String()}
-	case reply.Type == '-' && bytes.HasPrefix(reply.Data, []byte("UNKNOWN")):
-		return answer{failure: Unknown, detail: reply.String()}
+	case failureOf(reply) != Unexpected:
+		return answer{failure: failureOf(reply), detail: reply.String()}
 	case r.kind == check.Add:
 		if reply.Type == ':' {
 			return answer{result: count(reply.Data)}

@@ -23,6 +23,11 @@ type Workload struct {
 	Rate int `yaml:"rate" json:"rate"`
 	// ReadShare is the part of them that read: 0.7.
 	ReadShare *float64 `yaml:"read_share" json:"read_share"`
+	// Pipeline is the most requests that fall due together. They are sent in one round trip and apply in order,
+	// as on a connection that many callers share. Every size up to it is equally common. The default is 1.
+	Pipeline int `yaml:"pipeline" json:"pipeline,omitempty"`
+	// Transactions is the share of the writes that go in a MULTI of two, on different tags.
+	Transactions float64 `yaml:"transactions" json:"transactions,omitempty"`
 	// Keys is how many keys the traffic touches: 100,000, or fewer if they would
 	// take over half of the data.
 	Keys int `yaml:"keys" json:"keys"`
@@ -44,7 +49,7 @@ type Workload struct {
 	ClockTolerance time.Duration `yaml:"clock_tolerance" json:"clock_tolerance_ns"`
 	// ProbeRate is probes a second, dealt round the shards: a tenth of Rate.
 	ProbeRate int `yaml:"probe_rate" json:"probe_rate"`
-	// Connections bounds each generator's requests in flight: two seconds of its
+	// Connections bounds each generator's round trips in flight: two seconds of its
 	// highest rate, from 2,048 to 16,000, and at most 2,048 for each gateway.
 	Connections int `yaml:"connections" json:"connections"`
 	// Timeout is how long a request waits for its reply: 10 s.
@@ -54,6 +59,7 @@ type Workload struct {
 const (
 	minValueBytes = 64
 	maxValueBytes = 1 << 20
+	maxPipeline   = 1024
 	maxKeys       = 1 << 26
 	maxRate       = 10_000_000
 	// The default for Connections keeps within common limits on a process's open files.
@@ -70,6 +76,10 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("probe_rate must be 0 to %d, not %d", maxRate, w.ProbeRate)
 	case w.ReadShare != nil && !(*w.ReadShare >= 0 && *w.ReadShare <= 1):
 		return fmt.Errorf("read_share must be 0 to 1, not %v", *w.ReadShare)
+	case w.Pipeline < 0 || w.Pipeline > maxPipeline:
+		return fmt.Errorf("pipeline must be 1 to %d requests, not %d", maxPipeline, w.Pipeline)
+	case !(w.Transactions >= 0 && w.Transactions <= 1):
+		return fmt.Errorf("transactions is a share of the writes, from 0 to 1, not %v", w.Transactions)
 	case !(w.HotReads >= 0 && w.HotReads <= 1):
 		return fmt.Errorf("hot_reads must be 0 to 1, not %v", w.HotReads)
 	case w.JSONValues && w.ValueBytes != 0 && w.ValueBytes < len(cartLines)*loadgen.MinCartBytes:
@@ -125,6 +135,7 @@ func (c Config) withDefaults() (Config, error) {
 		return c, err
 	}
 	c.ReadShare = cmp.Or(c.ReadShare, new(0.7))
+	c.Pipeline = cmp.Or(c.Pipeline, 1)
 	c.ValueBytes = cmp.Or(c.ValueBytes, 1024)
 	c.ArchiveBytes = cmp.Or(c.ArchiveBytes, 8192)
 	c.Keys = cmp.Or(c.Keys, int(min(max(c.DataBytes/2/int64(c.ValueBytes), 1000), 100_000)))

@@ -18,7 +18,7 @@ type Generator struct {
 	keys     *keyspace
 	epoch    time.Time // zero on the generator's clock
 	gateways []*gateway
-	// clients are dealt round the gateways. Each carries one request at a time, because replies
+	// clients are dealt round the gateways. Each carries one round trip at a time, because replies
 	// come in order and a request held for one shard would hold up all behind it.
 	clients []*client
 	lastID  atomic.Uint32
@@ -37,13 +37,6 @@ type Generator struct {
 }
 
 const maxBacklog = 1 << 18
-
-// job is a request that has fallen due.
-type job struct {
-	key  keyID
-	kind check.Kind
-	due  time.Duration
-}
 
 // keyWrites tells whether a write to a key overlapped a read of it.
 type keyWrites struct {
@@ -85,48 +78,34 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	g.start = start.Sub(g.epoch)
 	g.mu.Unlock()
 
-	var (
-		draw     = loadgen.Popularity(int(g.keys.active), g.cfg.Uniform)
-		probes   = int(g.keys.recorded - g.keys.active)
-		rate     = g.cfg.Rate + min(probes, 1)*g.cfg.ProbeRate
-		n, visit int
-	)
+	dealer, operations := newDealer(g), 0
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	load := loadgen.Load[job]{Rate: float64(rate) / float64(g.cfg.Count), Changes: g.cfg.RateChanges, Lanes: len(g.gateways), Backlog: maxBacklog, Drop: g.drop}
+	load := loadgen.Load[trip]{Rate: dealer.allTrips / float64(g.cfg.Count), Changes: g.cfg.RateChanges, Lanes: len(g.gateways), Backlog: maxBacklog, Drop: g.drop}
 	for _, c := range g.clients {
 		defer c.close()
-		load.Callers = append(load.Callers, func(jobs []job) error {
-			g.serve(c, jobs[0])
+		load.Callers = append(load.Callers, func(trips []trip) error {
+			g.serve(c, trips[0])
 			return nil
 		})
 	}
-	load.Draw = func(rng *rand.Rand, due time.Time) job {
-		j := job{due: due.Sub(g.epoch), kind: check.Read}
-		if n++; visit*rate < n*(rate-g.cfg.Rate) {
-			// Each round reads half of the shards and writes the others, in turn.
-			j.key = g.keys.active + keyID(visit%probes)
-			if (visit%probes+visit/probes)%2 == 0 {
-				j.kind = check.Write
+	load.Draw = func(rng *rand.Rand, due time.Time) trip {
+		t := dealer.draw(rng, due.Sub(g.epoch))
+		for _, j := range t.jobs {
+			if j.kind != check.Read {
+				g.writes[j.key].pending.Add(1)
 			}
-			visit++
-		} else if j.key = keyID(draw(rng)); rng.Float64() >= *g.cfg.ReadShare {
-			j.kind = [...]check.Kind{cart: check.Write, session: check.Write, order: check.Swap, counter: check.Add}[g.keys.family(j.key)]
-		} else if g.cfg.HotReads > 0 && due.Sub(start) >= g.cfg.HotFrom && rng.Float64() < g.cfg.HotReads {
-			j.key = hotKey
 		}
-		if j.kind != check.Read {
-			g.writes[j.key].pending.Add(1)
-		}
-		if n == maxOperations {
+		operations += len(t.jobs)
+		if operations >= maxOperations {
 			stop()
 		}
-		return j
+		return t
 	}
 	if err := load.Run(ctx, start, rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))); err != nil {
 		return err
 	}
-	if n == maxOperations {
+	if operations >= maxOperations {
 		return fmt.Errorf("traffic: one generator records at most %d operations; shorten the run or add generators", maxOperations)
 	}
 	return nil
@@ -150,12 +129,19 @@ func (g *Generator) newRequest(key keyID, kind check.Kind) request {
 	return r
 }
 
-func (g *Generator) serve(c *client, j job) {
-	if g.now()-j.due > g.cfg.Timeout {
-		g.drop(j)
+func (g *Generator) serve(c *client, t trip) {
+	if g.now()-t.jobs[0].due > g.cfg.Timeout {
+		g.drop(t)
 		return
 	}
-	c.exchange([]request{g.newRequest(j.key, j.kind)}, func(r request, a answer, sent, ended time.Duration) {
+	requests := make([]request, len(t.jobs))
+	for i, j := range t.jobs {
+		requests[i] = g.newRequest(j.key, j.kind)
+	}
+	unanswered := t.jobs
+	c.exchange(requests, t.atomic, func(r request, a answer, sent, ended time.Duration) {
+		j := unanswered[0]
+		unanswered = unanswered[1:]
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.recordLocked(r, a, sent, ended)
@@ -164,11 +150,13 @@ func (g *Generator) serve(c *client, j job) {
 	})
 }
 
-// drop gives up a job that found no connection. It counts as having timed out.
-func (g *Generator) drop(j job) {
+// drop gives up a trip that found no connection. Its jobs count as having timed out.
+func (g *Generator) drop(t trip) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.measureLocked(j, answer{failure: Dropped, detail: "every connection was busy"}, g.now(), max(g.now(), j.due+g.cfg.Timeout))
+	for _, j := range t.jobs {
+		g.measureLocked(j, answer{failure: Dropped, detail: "every connection was busy"}, g.now(), max(g.now(), j.due+g.cfg.Timeout))
+	}
 }
 
 func (g *Generator) recordLocked(r request, a answer, sent, ended time.Duration) {

@@ -14,6 +14,7 @@ import (
 
 // Hook stands between a command and the store. It returns the reply, or nil to
 // close the connection. Hooks of different connections run at the same time.
+// Of a transaction it sees only EXEC, which applies the commands that were queued.
 type Hook func(command []string, apply func(command ...string) []byte) []byte
 
 // Server knows the commands that the load generators send.
@@ -68,6 +69,19 @@ func (s *Server) HangUp() {
 func (s *Server) serve(conn net.Conn) {
 	defer conn.Close()
 	in := resp.Reader{Limits: resp.Limits{Args: 100, Bytes: 4 << 20}}
+	var queued [][]string // nil outside a MULTI
+	apply := func(command ...string) []byte {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if command[0] != "EXEC" {
+			return s.applyLocked(command)
+		}
+		reply := resp.AppendArray(nil, len(queued))
+		for _, command := range queued {
+			reply = append(reply, s.applyLocked(command)...)
+		}
+		return reply
+	}
 	for trusted := s.password == ""; in.Fill(conn) == nil; {
 		for args, _ := in.Next(); args != nil; args, _ = in.Next() {
 			var command []string
@@ -82,10 +96,17 @@ func (s *Server) serve(conn net.Conn) {
 				reply = []byte("-WRONGPASS wrong or no password\r\n")
 			case command[0] == "CLIENT":
 				reply = []byte("+OK\r\n")
+			case command[0] == "MULTI":
+				queued, reply = [][]string{}, []byte("+OK\r\n")
+			case queued != nil && command[0] != "EXEC":
+				queued, reply = append(queued, command), []byte("+QUEUED\r\n")
 			case s.hook != nil:
-				reply = s.hook(command, s.apply)
+				reply = s.hook(command, apply)
 			default:
-				reply = s.apply(command...)
+				reply = apply(command...)
+			}
+			if command[0] == "EXEC" {
+				queued = nil
 			}
 			if _, err := conn.Write(reply); err != nil || reply == nil {
 				return
@@ -94,9 +115,7 @@ func (s *Server) serve(conn net.Conn) {
 	}
 }
 
-func (s *Server) apply(command ...string) []byte {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *Server) applyLocked(command []string) []byte {
 	key, args := command[1], command[2:]
 	if e := s.keys[key]; !e.expires.IsZero() && time.Now().After(e.expires) {
 		delete(s.keys, key)
