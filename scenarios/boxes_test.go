@@ -26,7 +26,7 @@ fleet:
     - {name: f, zone: zone-c, nodes: 1}
   gateways_in_all: 2
 data: {replicas_per_node: 10, mb_per_node: 1}
-traffic: {rate: 100}
+traffic: {rate: 100, pipeline: 1, transactions: 0}
 duration: 4s
 heal_within: 6s
 events:

@@ -13,7 +13,8 @@ fleet:
 # A notice of 30 s becomes 7.5 s, and emptying a node through its own link takes 4/3 of that.
 links: {node_mbit: 8}
 data: {replicas_per_node: 25, mb_per_node: 10}
-traffic: {rate: 200, keys: 2000, probe_rate: 20}
+# One request a round trip and no transactions, as when these limits were set. See journal/what-users-send.md.
+traffic: {rate: 200, keys: 2000, probe_rate: 20, pipeline: 1, transactions: 0}
 speed: 4
 heal_within: 90s
 limits: {healthy_at_end: true, majority_kept: true}

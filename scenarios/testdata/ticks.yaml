@@ -10,7 +10,8 @@ fleet:
   gateways: 3
   memory_mb: 256
 data: {replicas_per_node: 50, mb_per_node: 3}
-traffic: {rate: 1500, keys: 2000}
+# One request a round trip and no transactions, as when these limits were set. See journal/what-users-send.md.
+traffic: {rate: 1500, keys: 2000, pipeline: 1, transactions: 0}
 duration: 12s
 heal_within: 0s
 events:

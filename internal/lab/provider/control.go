@@ -45,8 +45,20 @@ func (c *control) Act(a Action, _ *struct{}) error      { return c.fleet.act(a) 
 func (c *control) Reclaim(r Reclaim, _ *struct{}) error { return c.fleet.reclaim(r) }
 func (c *control) Shape(on bool, _ *struct{}) error     { return c.fleet.shape(on) }
 
+func (c *control) BeginWeather(f Forecast, _ *struct{}) error { return c.fleet.sky.begin(c.fleet, f) }
+
+func (c *control) EndWeather(_ struct{}, stopped *[]float64) error {
+	*stopped = append([]float64{}, c.fleet.sky.end()...) // a null reply would be an error
+	return nil
+}
+
 func (c *control) Status(wait time.Duration, status *admin.Status) error {
-	return ask(c.operator, wait, status, (*admin.Client).Status)
+	return ask(c.operator, wait, status, func(client *admin.Client, ctx context.Context) (*admin.Status, error) {
+		if c.fleet.opts.Servers != "" {
+			return c.fleet.statusOfOtherBuild(ctx, client.Seeds())
+		}
+		return client.Status(ctx)
+	})
 }
 
 func (c *control) Locate(key []byte, location *admin.Location) error {
@@ -120,6 +132,12 @@ func (c *Client) Reclaim(r Reclaim) error { return c.do("Reclaim", r) }
 
 // Shape applies the link limits that Options.ShapeLater held back, or lifts them.
 func (c *Client) Shape(on bool) error { return c.do("Shape", on) }
+
+// BeginWeather makes some machines' hosts uneven, until EndWeather.
+func (c *Client) BeginWeather(f Forecast) error { return c.do("BeginWeather", f) }
+
+// EndWeather returns, for each machine that lost time, the share for which it really was stopped.
+func (c *Client) EndWeather() ([]float64, error) { return call[[]float64](c, "EndWeather", struct{}{}) }
 
 // Snapshot lists the machines and reads their links' counters.
 func (c *Client) Snapshot() (Snapshot, error) { return call[Snapshot](c, "Snapshot", struct{}{}) }

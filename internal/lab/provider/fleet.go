@@ -21,6 +21,7 @@ type fleet struct {
 	net    network.Network
 	trash  trash
 	porter *porter
+	sky    sky
 	// seeds are the addresses of the first on-demand machines.
 	seeds []string
 	// say tells the user something.
@@ -210,6 +211,7 @@ func (f *fleet) complain(err error) {
 // stop powers every machine off. SIGTERM would be a notice, and SIGKILL is always safe.
 func (f *fleet) stop() {
 	f.stopping.Store(true)
+	f.sky.end()
 	var wg sync.WaitGroup
 	for _, m := range f.all() {
 		wg.Go(func() {

@@ -36,7 +36,8 @@ type machine struct {
 	clusterDoor  *door // and perhaps another, for clients in cluster mode
 	metadata     metadata.Service
 	metadataHTTP *http.Server
-	slowness     *Slowness // nil at full speed
+	slowness     *Slowness     // nil at full speed
+	lateness     time.Duration // what the weather adds to its packets
 	disk         slowDisk
 	unblock      []func() error
 	deadline     time.Time // when a Reclaim takes it

@@ -71,7 +71,11 @@ func (o *operator) found() error {
 	if f.opts.Boxes.Several() {
 		options.Waiting = func(n int) { f.say("  %d of %d nodes are at the seed", n, options.Machines) }
 	}
-	_, err = client.Init(ctx, options)
+	if f.opts.Servers != "" {
+		err = f.foundOtherBuild(ctx, options)
+	} else {
+		_, err = client.Init(ctx, options)
+	}
 	if exits := f.exitsSoFar(); len(exits) > 0 {
 		log, _ := os.ReadFile(exits[0].Log)
 		return fmt.Errorf("%s, which ends: %s", exits[0], lastLine(log))

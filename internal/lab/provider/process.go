@@ -36,12 +36,17 @@ func (m *machine) command() *exec.Cmd {
 		args = append(args, "--seed", strings.Join(seeds, ","))
 	}
 	if m.spec.Role == Gateway {
-		args = append(args, "--zone", m.spec.Zone, "--listen-fd", strconv.Itoa(firstExtraFD))
+		args = append(args, "--listen-fd", strconv.Itoa(firstExtraFD))
 		if f.opts.AllowFlush {
 			args = append(args, "--allow-flush")
 		}
 		cmd := exec.Command(program, append([]string{"gateway"}, args...)...)
 		cmd.Env, cmd.ExtraFiles = cleanEnviron(), []*os.File{m.door.file}
+		if f.opts.Servers != "" { // the first version's gateway has no zone, and would refuse the flag
+			cmd.Env = append(cmd.Env, "SPOTKV_ZONE="+m.spec.Zone)
+		} else {
+			cmd.Args = append(cmd.Args, "--zone", m.spec.Zone)
+		}
 		if m.clusterDoor != nil {
 			cmd.Args, cmd.ExtraFiles = append(cmd.Args, "--cluster-listen-fd", strconv.Itoa(firstExtraFD+1)), append(cmd.ExtraFiles, m.clusterDoor.file)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -18,6 +19,14 @@ func awaitStop(pid int) {
 	for errors.Is(unix.Waitid(unix.P_PID, pid, &unix.Siginfo{}, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
 		continue
 	}
+}
+
+// runFirst gives the calling goroutine a thread that ends with it, and that takes a processor from any
+// ordinary thread at once. That takes root, and without it the thread stays ordinary.
+func runFirst() {
+	const priority = 10
+	runtime.LockOSThread()
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: priority, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 }
 
 // keepToCores leaves the calling thread only the first n of its processors, in some order.

@@ -13,6 +13,8 @@ func dieWithParent() *syscall.SysProcAttr { return nil }
 
 func awaitStop(int) { time.Sleep(50 * time.Millisecond) }
 
+func runFirst() {}
+
 func keepToCores(int, func([]int) iter.Seq2[int, int]) error {
 	return errors.New("only Linux can keep machines to some cores")
 }

@@ -129,7 +129,7 @@ func (m *machine) slow(s Slowness) error {
 	if s.Disk != (DiskSlowness{}) && !m.hasSlowDisk() {
 		return fmt.Errorf("its disk can be slowed only if `spotkv sim up` is given --slow-disk %s", m.spec.ID)
 	}
-	if err := m.fleet.net.Impair(m.host, network.Impairment{Delay: s.Delay, Loss: s.Loss}); err != nil {
+	if err := m.impair(s); err != nil {
 		return err
 	}
 	m.disk.set(s.Disk, time.Now())
@@ -141,6 +141,11 @@ func (m *machine) slow(s Slowness) error {
 		go m.starve(&s)
 	}
 	return nil
+}
+
+// impair gives the machine's packets the delay and loss of a slowness, on top of the weather's delay.
+func (m *machine) impair(s Slowness) error {
+	return m.fleet.net.Impair(m.host, network.Impairment{Delay: s.Delay + m.lateness, Loss: s.Loss})
 }
 
 // starve stops and continues the machine's process for as long as s is its slowness.

@@ -89,6 +89,7 @@ func Merge(parts []*Part) (*Report, error) {
 		r.Shaped = r.Shaped && p.Report.Shaped
 		r.Crashes = append(r.Crashes, p.Report.Crashes...)
 		r.Stolen = append(r.Stolen, p.Report.Stolen...)
+		r.Stopped = append(r.Stopped, p.Report.Stopped...)
 		r.Events = append(r.Events, p.Report.Events...)
 		for _, note := range p.Report.Notes {
 			if !slices.Contains(r.Notes, note) {

@@ -29,8 +29,9 @@ type Report struct {
 	// Setup lists the fleet, data and links, and how each was scaled.
 	Setup []Fact `json:"setup"`
 	// Cores is how many processors the nodes were kept to, or zero.
-	Cores  int    `json:"cores,omitempty"`
-	Stolen Stolen `json:"stolen,omitempty"`
+	Cores   int     `json:"cores,omitempty"`
+	Stolen  Stolen  `json:"stolen,omitempty"`
+	Stopped Stopped `json:"stopped,omitempty"`
 	// Notes are warnings for the reader.
 	Notes   []string `json:"notes,omitempty"`
 	Events  []Event  `json:"events"`

@@ -83,6 +83,7 @@ func (r *Report) Text() string {
 	fmt.Fprintf(w, "\n%s operations, %s client errors, %s keys read back; generator lag p99 %s ms\n",
 		number(float64(h.Operations)), number(float64(h.ClientErrors)), number(float64(t.ReadBack)), number(h.GeneratorLag.P99))
 	h.Overload.write(w)
+	r.Stopped.write(w)
 	r.Stolen.write(w)
 	fmt.Fprintf(w, "longest stall %s ms; %s shard-seconds without writes\n", number(h.StallMillis), number(h.RefusedShardSeconds))
 	fmt.Fprintf(w, "from the first event until every shard had five copies for good: %s", r.fiveCopiesText())

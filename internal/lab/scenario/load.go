@@ -17,11 +17,14 @@ import (
 
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
 const (
 	maxFileBytes = 1 << 20
 	maxDepth     = 8
+	// Unless a scenario says otherwise, its clients send what applications do through a multiplexing library.
+	usualPipeline, usualTransactions = 4, 0.05
 )
 
 // Overrides replace parts of a scenario. Zero fields replace nothing.
@@ -55,6 +58,7 @@ func blank(path string) *Scenario {
 		Name:       strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)),
 		Fleet:      Fleet{OnDemand: provider.OnDemandMachines, Gateways: 1, Cells: 1},
 		Data:       Data{ReplicasPerNode: fullReplicasPerNode},
+		Traffic:    traffic.Workload{Pipeline: usualPipeline, Transactions: usualTransactions},
 		HealWithin: time.Minute,
 		Speed:      1,
 		where:      map[string]string{"": path},

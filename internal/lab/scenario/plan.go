@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/loadgen"
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/weather"
 )
 
 // Plan is a scenario with every choice made.
@@ -21,6 +22,8 @@ type Plan struct {
 	// Steps are in order of time, and none is after Duration.
 	Steps    []Step
 	Duration time.Duration
+	// Hosts has each node's weather. It is empty on quiet hosts.
+	Hosts map[string]weather.Host
 
 	pools map[string]string // of every machine, replacements too
 }
@@ -118,6 +121,7 @@ func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	if s.Aftermath > 0 && len(plan.Steps) > 0 {
 		plan.centre(s.scaled(s.Aftermath))
 	}
+	t.dealWeather(seed, plan)
 	return plan, nil
 }
 

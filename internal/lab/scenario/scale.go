@@ -55,6 +55,11 @@ func (s *Scenario) Facts(plan *Plan) []report.Fact {
 	}
 	scaled("Operations a second", "%.0f", float64(s.Traffic.Rate), fullRate)
 	scaled("Operations a second a node", "%.0f", float64(s.Traffic.Rate)/nodes, fullRate/fullNodes)
+	plain("A round trip", "has at most %d of them, in order", max(s.Traffic.Pipeline, 1))
+	plain("Writes in transactions across tags", "%.3g%%", 100*s.Traffic.Transactions)
+	if len(plan.Hosts) > 0 {
+		plain("Weather", "%s", s.Weather)
+	}
 	plain("Each shard is probed", "every %.3g s", float64(s.Shards())/float64(s.Traffic.Probes()))
 	var notice time.Duration
 	for _, step := range plan.Steps {

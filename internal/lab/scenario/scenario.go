@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/provider/metadata"
 	"github.com/spotkv/spotkv/internal/lab/report"
 	"github.com/spotkv/spotkv/internal/lab/traffic"
+	"github.com/spotkv/spotkv/internal/lab/weather"
 )
 
 // Scenario is a file's content. docs/simulator.md explains each field.
@@ -24,6 +25,7 @@ type Scenario struct {
 	Links       Links            `yaml:"links"`
 	Data        Data             `yaml:"data"`
 	Traffic     traffic.Workload `yaml:"traffic"`
+	Weather     weather.Weather  `yaml:"weather"`
 	// Duration is how long events happen. Traffic then goes on until every shard
 	// is healthy, for at most HealWithin.
 	Duration   time.Duration `yaml:"duration"`

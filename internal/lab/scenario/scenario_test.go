@@ -13,6 +13,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/lab/loadgen"
 	"github.com/spotkv/spotkv/internal/lab/provider"
+	"github.com/spotkv/spotkv/internal/lab/weather"
 )
 
 const shipped = "../../../scenarios"
@@ -45,6 +46,37 @@ func story(plan *Plan) (lines []string) {
 		lines = append(lines, step.At.String()+" "+string(step.Do)+" "+strings.Repeat("m", len(step.Machines)))
 	}
 	return lines
+}
+
+func TestTrafficIsPipelinedUnlessAScenarioOrItsBaseSaysOtherwise(t *testing.T) {
+	for path, want := range map[string][2]float64{"quiet-calm.yaml": {4, 0.05}, "small/calm.yaml": {1, 0}} {
+		s, err := Load("../../../scenarios/"+path, Overrides{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := [2]float64{float64(s.Traffic.Pipeline), s.Traffic.Transactions}; got != want {
+			t.Errorf("%s has a pipeline and transactions of %v", path, got)
+		}
+	}
+}
+
+func TestWeatherMeetsEveryNodeAndLeavesTheTimetableAlone(t *testing.T) {
+	s, err := Load("../../../scenarios/uneven-notice.yaml", Overrides{})
+	if err != nil || s.Weather != weather.Uneven {
+		t.Fatalf("%v, with the weather %v", err, s.Weather)
+	}
+	uneven, _ := s.Plan(1)
+	s.Weather = weather.Weather{}
+	quiet, _ := s.Plan(1)
+	if len(quiet.Hosts) > 0 || !reflect.DeepEqual(quiet.Steps, uneven.Steps) {
+		t.Errorf("quiet hosts have the weather %v, and the steps %v against %v", quiet.Hosts, quiet.Steps, uneven.Steps)
+	}
+	for _, m := range uneven.Machines {
+		host := uneven.Hosts[m.ID]
+		if (host.Stolen > 0) == (m.Role == provider.Gateway) || (len(host.Late) > 0 && (m.Role != provider.Spot || m.Pool == "m6gd.a")) {
+			t.Errorf("%s in %s has %v", m.ID, m.Pool, host)
+		}
+	}
 }
 
 func TestShippedScenariosDependOnlyOnTheSeed(t *testing.T) {

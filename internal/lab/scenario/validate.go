@@ -94,6 +94,8 @@ func (s *Scenario) validate() error {
 	c.emptyOrOneOf(s.Replacements.Pool, "replacements.pool", c.poolNames())
 	err := s.Traffic.Validate()
 	c.require(err == nil, "traffic", "traffic: %v", err)
+	err = s.Weather.Validate()
+	c.require(err == nil, "weather", "weather: %v", err)
 	for i := range s.Events {
 		c.event(i)
 	}

@@ -246,7 +246,7 @@ func (r *run) serve(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var wg sync.WaitGroup
-	var trafficErr error
+	var trafficErr, weatherErr error
 	wg.Go(func() {
 		if r.generator == nil {
 			return
@@ -259,6 +259,7 @@ func (r *run) serve(ctx context.Context) error {
 	})
 	wg.Go(func() { r.countSent(running) })
 	wg.Go(func() { r.timeStolen(running) })
+	wg.Go(func() { weatherErr = r.playWeather(running) })
 	played := make(chan struct{})
 	wg.Go(func() {
 		defer close(played)
@@ -267,7 +268,7 @@ func (r *run) serve(ctx context.Context) error {
 	err := r.watch(running, played)
 	stop()
 	wg.Wait()
-	return errors.Join(ctx.Err(), err, trafficErr, errors.Join(r.failures...))
+	return errors.Join(ctx.Err(), err, trafficErr, weatherErr, errors.Join(r.failures...))
 }
 
 // sleepUntil reports whether a time of the run was reached before ctx ended.
