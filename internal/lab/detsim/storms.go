@@ -196,16 +196,16 @@ func (c *busyCell) judge(storm Storm) {
 func (c *busyCell) summary() string {
 	all, _ := c.span(0, len(c.report.Sent))
 	figures := &c.report.Headline.Overload
-	return fmt.Sprintf("%d errors, %d refusals, a p99 of %v for reads and %v for writes, a stall of %v, %.0f false verdicts, and at most %.2f times the calm's frames",
+	return fmt.Sprintf("%d errors, %d refusals, a p99 of %v for reads and %v for writes (%.0f and %.0f ms in the worst 10 s), a stall of %v, %.0f false verdicts, and at most %.2f times the calm's frames",
 		all.Errors, all.Refused.Total, all.Reads.Quantile(0.99).Round(time.Millisecond), all.Writes.Quantile(0.99).Round(time.Millisecond),
-		all.Stall.Round(time.Millisecond), *figures.FalseVerdicts, *figures.FramesOverCalm)
+		c.report.Headline.Reads.Worst.P99, c.report.Headline.Writes.Worst.P99, all.Stall.Round(time.Millisecond), *figures.FalseVerdicts, *figures.FramesOverCalm)
 }
 
 // StormsNamed returns the storms of some names, or with "all" every one.
 func StormsNamed(names []string) ([]Storm, error) {
 	var storms []Storm
 	var known []string
-	for _, s := range Storms {
+	for _, s := range slices.Concat(Storms, TailStorms) {
 		if known = append(known, s.Name); slices.Contains(names, s.Name) || slices.Contains(names, "all") {
 			storms = append(storms, s)
 		}
