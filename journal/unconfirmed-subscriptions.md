@@ -29,7 +29,18 @@ Celery stores and publishes in one transaction. Its `GET` can find nothing until
 |---|---|
 | Evaluation | Safe, and could lie in the row. But a `GET` that finds nothing can come after it |
 | The commit's application | Misses nothing, but in a stall a client can read the result, subscribe again, and then get it |
-| **The saving of the write or prepare** | The latest moment before the answer. It is known only to the leader, so it lives in its memory |
+| **The saving of the write or prepare** | Before the answer, and known only to the leader, so it lives in its memory |
+| **Also the arrival of a commit across shards, within 50 ms** | Such a transaction is answered only after each shard has applied it. The limit keeps out the stall |
+
+I first built only the saving, and thought that enough. On real processes I then began 1,500 such waits within 6 ms around the worker's transaction, on a busy machine:
+
+| | `GET` found nothing | And no message came |
+|---|--:|--:|
+| Valkey | 238 | 0 |
+| Dated by the saving | 623 | 37 |
+| The same, counted from the socket's read | 720 | 27 |
+| The same, with an unsafe allowance of 0.3 ms; of 1.5 ms | 697; 693 | 10; 0 |
+| Dated again by the commit, two runs | 692; 656 | 2; 0 |
 
 ## Where it is kept
 
@@ -46,12 +57,14 @@ A subscriber's other channels must not get ahead of such a message. So while any
 
 ## Cost
 
-A `PUBLISH` without an audience now stores its message for up to a minute, and shares the 32 MiB of its exchange's log. A subscription takes a read more, and delays its gateway's other messages of that exchange by as much. A leader keeps up to 200 KB of dates.
+A `PUBLISH` without an audience now stores its message for up to a minute, and shares the 32 MiB of its exchange's log. In one pair of runs on a busy machine, a pipeline of those fell from 31,000 a second to 23,000. A subscription takes a read more, and delays its gateway's other messages of that exchange by as much. A leader keeps up to 200 KB of dates.
 
 ## What is left
 
 - A leader whose clocks all stand still, and which is not replaced meanwhile, takes a message for younger than it is. No process can see that.
+- Those 2 of 3,000, which Valkey does not miss. I did not trace them. An eighth of the keys shared a shard with their exchange, and such a transaction has no second round.
+- A client that reads a transaction's key in one shard and subscribes before the commit reaches the exchange, within those 50 ms, gets its message. That transaction has not been answered yet.
 - A message is missed if its leader changes between its saving and the subscriber's read. 0.9's recall covered that for Celery.
 - A gateway that stood still counts from the last input that its kernel received, plus 20 ms for the kernel's tick. So an earlier `SUBSCRIBE` in the same pause can miss a message.
 
-`joining_test.go`, `TestNoSubscriberGetsAMessageThatWasAnsweredBeforeItsSubscribe`, a check in every seed of `TestWaitersAndSubscribersUnderFaults`, three plants, and `messages_overtake_a_subscribe.py`.
+`joining_test.go`, `TestNoSubscriberGetsAMessageThatWasAnsweredBeforeItsSubscribe`, a check in every seed of `TestWaitersAndSubscribersUnderFaults`, four plants, and `messages_overtake_a_subscribe.py`.

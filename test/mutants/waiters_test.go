@@ -94,6 +94,9 @@ func TestLookbackMutants(t *testing.T) {
 	t.Run("a joiner that gets only its first message", func(t *testing.T) {
 		simulated(comers, "missed a message").catch(t, edit{joining, "m.from != 0 && m.from <= message.Number", "m.from == message.Number"})
 	})
+	t.Run("a transaction's message that is dated by its prepare alone", func(t *testing.T) {
+		simulated("TestASubscriberThatFindsNoResultGetsItsMessage", "missed a message").catch(t, edit{"core/replica/serve/publications.go", "p.date(committed.Publication, now)", "_ = committed"})
+	})
 	t.Run("a suspend that ages no message", func(t *testing.T) {
 		simulated("TestASuspendedLeaderGivesNoSubscriberAnOldMessage", early).catch(t, edit{"core/replica/serve/publications.go", "s.total += lost + time.Millisecond", "s.total = 0"})
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -264,6 +265,37 @@ func TestASuspendedLeaderGivesNoSubscriberAnOldMessage(t *testing.T) {
 		s.subscribed("subscribe news")
 		if s.pass(time.Second); s.heard > 0 {
 			fail("a subscriber got a message from before its SUBSCRIBE", "after a suspend")
+		}
+	})
+}
+
+// Celery's get() subscribes, reads the result's key, and then waits. Meanwhile a worker stores and publishes it in a transaction across shards.
+func TestASubscriberThatFindsNoResultGetsItsMessage(t *testing.T) {
+	inIdleDepot(t, 4, func(s *depot) {
+		worker, sub, reader, absent := s.newCaller(0), s.newCaller(1), s.newCaller(1), 0
+		for n := range 400 {
+			key, heard, stored, found := fmt.Sprint("result", n), false, false, true
+			if s.owners.ShardOf(cluster.Hash([]byte(key))) == s.owners.ShardOf(command.Topic{Name: key}.Exchanges()[0]) {
+				continue
+			}
+			sub.pushed = func(resp.Value) { heard = true }
+			worker.do(fmt.Sprintf("multi;set %s done;publish %s done;exec", key, key), func(resp.Value) { stored = true })
+			s.pass(s.between(0, 3*s.roundTrip()))
+			answered := stored
+			sub.do("subscribe "+key, func(resp.Value) {})
+			reader.do("get "+key, func(v resp.Value) { found = v.Kind != resp.Nil })
+			s.pass(100 * time.Millisecond)
+			if !found {
+				absent++
+			}
+			if !found && !heard {
+				fail("a subscriber missed a message", "%s, which its read had not found", key)
+			} else if answered && heard {
+				fail("a subscriber got a message from before its SUBSCRIBE", "%s", key)
+			}
+		}
+		if absent < 10 {
+			t.Errorf("only %d reads found nothing", absent)
 		}
 	})
 }

@@ -91,11 +91,12 @@ func subscribe(kind command.TopicKind) handler {
 const kernelTick = 20 * time.Millisecond
 
 // subscribingSince returns a time by which the command in hand had reached the socket, and those before it were answered.
-// That is now, unless the gateway has stood still.
+// The kernel knows an earlier time than the read's if the gateway has stood still.
 func (c *session) subscribingSince() time.Duration {
 	quiet := c.pipe.host.Traffic().Quiet
 	now := c.shared.Mono()
-	return min(max(now-quiet, c.pipe.answeredAt)+kernelTick, now)
+	arrived := min(c.came, now-quiet+kernelTick)
+	return min(max(arrived, c.pipe.answeredAt+kernelTick), now)
 }
 
 // unsubscribe returns UNSUBSCRIBE or one of its kin. It waits likewise, since only its shards can say that no message is missing.

@@ -7,16 +7,29 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/fifo"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 // mostPublications bounds those that a leader remembers, at 24 bytes each.
 const mostPublications = 8192
+
+// promptCommit is how soon after its prepare a transaction's commit must come to date its messages anew. After a longer wait,
+// a client may have read its other shards' keys and subscribed again, and would take the message for a later one.
+const promptCommit = 50 * time.Millisecond
 
 // publications is when a leader saved its latest writes that publish messages. It lasts for one term, so all its times are of one clock.
 type publications struct {
 	unsaved []unsavedPublication
 	// saved has the oldest first. Workers read it, so no element ever changes.
 	saved []eval.Publication
+	// prepared are those of transactions, for promptCommit.
+	prepared []preparedPublication
+}
+
+type preparedPublication struct {
+	eval.Publication
+	txn wire.TxnID
+	at  time.Duration
 }
 
 type unsavedPublication struct {
@@ -37,10 +50,43 @@ func (p *publications) note(all []eval.Publication, index uint64) {
 // save dates those up to an entry. It must come before their writes are answered.
 func (p *publications) save(index uint64, now time.Duration) {
 	for len(p.unsaved) > 0 && p.unsaved[0].index <= index {
-		p.unsaved[0].SavedAt = now
-		p.saved = append(p.saved[max(len(p.saved)+1-mostPublications, 0):], p.unsaved[0].Publication)
+		p.date(p.unsaved[0].Publication, now)
 		p.unsaved = fifo.Drop(p.unsaved, 1)
 	}
+}
+
+// notePublications is for a write that has just been evaluated.
+//
+// A transaction across shards is answered only after each has applied its part. Until the last has prepared, a read can find
+// its keys unchanged, and a subscription from before that read is owed its messages. So those are dated again as the commit comes.
+func (l *Leader) notePublications(q *request, call *eval.Call) {
+	p, now := &l.publications, l.front.now+l.front.suspends.total
+	p.note(call.Published, l.last+1)
+	if q.step == nil {
+		return
+	}
+	for len(p.prepared) > 0 && now-p.prepared[0].at > promptCommit {
+		p.prepared = fifo.Drop(p.prepared, 1)
+	}
+	if q.step.Kind.Locks() {
+		spansShards := q.step.Home != l.shard.id || len(q.step.Shards) > 0
+		for i := 0; spansShards && i < len(call.Published); i++ {
+			if i == 0 || call.Published[i].Exchange != call.Published[i-1].Exchange {
+				p.prepared = append(p.prepared, preparedPublication{call.Published[i], q.step.ID, now})
+			}
+		}
+		return
+	}
+	for _, committed := range p.prepared {
+		if committed.txn == q.step.ID && l.tip.Txns.Get(q.step.ID).Prepared() {
+			p.date(committed.Publication, now)
+		}
+	}
+}
+
+func (p *publications) date(next eval.Publication, now time.Duration) {
+	next.SavedAt = now
+	p.saved = append(p.saved[max(len(p.saved)+1-mostPublications, 0):], next)
 }
 
 func (l *Leader) showPublications(call *eval.Call, q *request) {
