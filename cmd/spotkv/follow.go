@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/follow"
@@ -89,6 +90,9 @@ func (c *importCommand) runLive(ctx context.Context) error {
 	defer session.Close()
 	if err := session.CheckOperator(); err != nil {
 		return err
+	}
+	if session.Format() < cluster.Format8 && !c.Abandon && !c.Compare {
+		return errors.New("the cluster still has nodes of release 0.9: finish its upgrade first, or use the program of 0.9")
 	}
 	to := &follow.Target{Cluster: session, Parallel: given(c.Parallel, followParallel), Patience: c.Patience, Tell: func(news string) { fmt.Fprintln(os.Stderr, news) }}
 	switch {

@@ -15,5 +15,8 @@ A full resynchronization by `PSYNC` did the same once its snapshot had arrived, 
 Every key already has the stamp of its last write, and a hash's stamps rise through elections, splits and recoveries. So the follower makes one empty write in each shard (`_stamp`), keeps those stamps in memory, and gives them to the wipe.
 An unfinished copy starts over anyway, so they need not be stored. That write also raises the shard's position, so nothing of an earlier copy can land after it and pass for new. A cut-over had used an empty wipe for the same purpose, and now uses this.
 
+**A mistake.** I left the new command ungated, since an older node would only refuse it. But by then the follower had shut the cluster, and it ended with that error.
+A model-made test found this (`follower_beside_old_nodes.py`). The program now refuses to follow or cut over below format 8, before it changes anything.
+
 **Test.** `test/faults/imports/second_copy_empties_the_target.py`. Of 59,900 keys, release 0.9 left 0 with events and 935 with `PSYNC`. Now all are left, and its control shows that a whole copy still removes deleted keys.
 `TestOldKeysStayUntilANewCopyIsWhole` adds a split in the middle of the copy.
