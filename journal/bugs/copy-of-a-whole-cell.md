@@ -1,4 +1,4 @@
-# A copy of a whole cell corrupts the original when the two meet (open in part)
+# A copy of a whole cell corrupts the original when the two meet
 
 **Found by** a model-made attempt to break the [fix for former selves](former-self-wins.md), in the simulation.
 
@@ -34,3 +34,5 @@ Two leads were not reproduced: errands that reach a former self, and a child tha
 
 **Test.** `TestACopyOfAWholeCellGivesWayOnContact`, whose first three stories failed in 39 of 48 runs before. It catches the plant "a replica acts on any history's messages" only by chance, in 2 of 180 runs with visits in turn, so `TestAReplicaFollowsNoLeaderOfAnotherHistory` does that. `test/faults/copies/copy_of_a_whole_cell.py` had 70,632 stale reads before, and none in seven runs after.
 `TestOpenBugASeedCanGoUnvisitedForMinutes` passes with visits in turn.
+
+**Since then.** It is fixed, since [copies never elect](../copies-never-elect.md). `TestACopyOfAWholeCellGivesWayOnContact` has these stories.

@@ -1,4 +1,4 @@
-# A former self still wins once its first revival has left the list (open in part)
+# A former self still wins once its first revival has left the list
 
 **Found by** a model tester of the [fix for former selves](former-self-wins.md), on real processes.
 
@@ -19,3 +19,5 @@ At first such a replica was kept for good. A model tester then lost writes with 
 **Cost.** Both sides halt until one is stopped. A machine that is away while all its shard's other voters restart together eight times waits 10 s to catch up. Rolling restarts no longer count.
 
 **Test.** `former_self_outlasts_four_revivals.py`, with `former_self_restarts_six_times.py` and `true_shard_restarts_often.py`. `TestAHistoryThatHasForgottenWhereItCameFromSucceedsNobody`, and `TestOfTwoGroupsThatServeAShardTheEarlierIsChallenged` with a plant.
+
+**Since then.** It is fixed: no revival is dropped from a list ([copies never elect](../copies-never-elect.md)). `TestAFormerSelfThatRestartsOftenDoesNotBeatALeaderlessShard` is the test.

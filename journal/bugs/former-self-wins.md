@@ -1,4 +1,4 @@
-# A revived shard that splits, or changes its members, beats the true one (open in part)
+# A revived shard that splits, or changes its members, beats the true one
 
 **Found by** a model tester, who tried the [fix for moved shards](old-disks-of-a-moved-shard.md) on real processes. `92107043` has it too.
 
@@ -27,3 +27,5 @@ What the former self confirmed is deleted, with an error in the log. It needs fo
 
 **Test.** `TestAFormerSelfThatOutgrowsItsShardIsDeleted` and `TestAVoterThatHasServedAFormerSelfIsReplaced` with three plants, `TestASurvivorOfTheShardHaltsItsFormerSelf`, `TestAFormerSelfRemovesNoReplicaOfItsShard`, `TestAParentSpeaksAgainstAChildOnlyIfItHasNotSplit`, the tests of `cluster.History`, and `test/faults/copies/former_self_wins.py`. Within a cell, [a challenge](former-self-outlasts-its-revivals.md) now covers format 6. Tidings name no members, so it does not reach between cells: `TestOpenBugBelowFormat7TheHigherVersionWinsBetweenCells`.
 The first form of this fix [could delete the true shard](verdict-on-the-true-shard.md).
+
+**Since then.** Only disks that are reverted in place still elect, and then both histories halt ([copies never elect](../copies-never-elect.md)).

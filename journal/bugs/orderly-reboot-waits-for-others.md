@@ -1,4 +1,4 @@
-# After an orderly reboot, shards wait for machines that hold none of their voters (open)
+# After an orderly reboot, shards wait for machines that hold none of their voters
 
 **Found by** a model tester of [the fix for old disks](old-disks-of-a-moved-shard.md), on real processes.
 
@@ -18,3 +18,5 @@ A machine's id or a file's inode would show a copied folder, but a volume that i
 **Cost.** The shards wait for the absent machines, or for `recover`.
 
 **Test.** `test/faults/stops/orderly_reboot_waits_for_others.py`, which is expected to fail.
+
+**Since then.** No start waits for machines that were replaced. The wait for half of a cell is a term ([copies never elect](../copies-never-elect.md)).

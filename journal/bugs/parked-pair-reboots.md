@@ -1,4 +1,4 @@
-# A cell of two machines does not survive an orderly stop and a reboot (open)
+# A cell of two machines does not survive an orderly stop and a reboot
 
 **Found by** a model tester, on real processes.
 
@@ -14,3 +14,5 @@ The two have the same disks and hear the same as after the reboot. So that is [t
 **Cost.** The shards need `recover`.
 
 **Test.** `test/faults/stops/parked_pair_reboots.py`, which is expected to fail.
+
+**Since then.** It is a term, since two reverted disks see the same ([copies never elect](../copies-never-elect.md)).

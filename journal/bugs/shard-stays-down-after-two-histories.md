@@ -1,4 +1,4 @@
-# One shard stayed down after a rebuilt history was given up (open)
+# One shard stayed down after a rebuilt history was given up
 
 **Found by** a run of all the fault checks at `55aa7961`, beside a sweep of seeds.
 
@@ -10,3 +10,5 @@ It held in four further runs there, and in five of five at `a5f2e37d`. That is t
 **Fix.** None was tried.
 
 **Test.** That check, which mostly holds, so it is not on `open.txt`.
+
+**Since then.** The likely cause is fixed: a node named witnesses that had just been killed ([copies never elect](../copies-never-elect.md)). `TestAStopNamesNoWitnessThatHasJustDied` is the test.

@@ -25,7 +25,7 @@ func TestCopyMutants(t *testing.T) {
 		"a copy's progress is held against its original": {simulated("TestACopysProgressIsNotHeldAgainstItsOriginal", "cannot be raised"),
 			edit{"core/node/inquiry.go", "s.oldDisk || s.roster.Self().Copy()", "s.oldDisk"}},
 		"an original gives way to a copy": {simulated("TestACopyOfAWholeCellGivesWayOnContact", "has given way"),
-			edit{"core/node/twin.go", "case r.twin.Copy() && ", "case false && "}},
+			edit{"core/node/twin.go", "case r.twin.MereCopy() && ", "case false && "}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -60,6 +60,7 @@ type laterFields struct {
 	Signalled   bool   `cbor:"signalled,omitempty"`
 	Stopping    bool   `cbor:"stopping,omitempty"`
 	Copy        bool   `cbor:"copy,omitempty"`
+	MereCopy    bool   `cbor:"mere_copy,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -112,8 +113,13 @@ func (m *Machine) SetStopping(told bool) { m.editLater(func(l *laterFields) { l.
 // Copy reports whether the machine runs on a copy of a disk, and some shard has yet to admit that copy.
 func (m *Machine) Copy() bool { return m.later().Copy }
 
+// MereCopy reports whether it is a Copy that no shard has admitted.
+func (m *Machine) MereCopy() bool { return m.later().MereCopy }
+
 // SetCopy is for the machine's owner.
-func (m *Machine) SetCopy(is bool) { m.editLater(func(l *laterFields) { l.Copy = is }) }
+func (m *Machine) SetCopy(is, mere bool) {
+	m.editLater(func(l *laterFields) { l.Copy, l.MereCopy = is, mere })
+}
 
 // OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

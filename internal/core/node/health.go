@@ -48,7 +48,11 @@ func (n *Node) Notify(notice Notice) {
 	if notice.Doomed && notice.Final && n.health.signalled == 0 {
 		n.health.signalled = n.now.Mono
 	}
-	if n.health.stopping = notice.Stopping; notice.AtRisk {
+	n.health.stopping = notice.Stopping
+	if notice.Stopping {
+		n.roster.CheckQuiet(0) // so that it names no dead witness
+	}
+	if notice.AtRisk {
 		n.health.atRiskUntil = n.now.Mono + hintFor
 	}
 }

@@ -31,12 +31,14 @@ func (a *ageing) tick(last uint64, now time.Duration) {
 }
 
 // needsMuster reports whether a step could commit without a majority of its new voters. One that only
-// replaces silent voters cannot, unless they return. After a loss thousands of shards take that step at once.
+// replaces silent voters cannot, unless they return, and then their successors are there too. After a loss thousands of shards take that step at once.
+// One that drops a silent voter has no successor to count on.
 func (l *leader) needsMuster(next *cluster.Config) bool {
 	demotesLive := slices.ContainsFunc(next.Members, func(m cluster.Member) bool {
 		return m.Role == cluster.Outgoing && !l.follower(m.ID).Peer.Silent()
 	})
-	return next.Joint() && (demotesLive || next.Voters(cluster.Incoming)/2 > next.Voters(cluster.Outgoing)/2)
+	in, out := next.Voters(cluster.Incoming), next.Voters(cluster.Outgoing)
+	return next.Joint() && (demotesLive || in < out || in/2 > out/2)
 }
 
 func (l *leader) beginMuster(next cluster.Config) {

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/node"
 )
 
 // Every machine is stopped gracefully at once, and some stay away. Each shard that has a majority back must serve, as after a crash.
@@ -94,5 +96,114 @@ func TestAnOrderlyRebootDoesNotWaitForThoseThatDiedBefore(t *testing.T) {
 		if w.pass(10 * time.Second); w.leader(0) == nil {
 			t.Error("the shard stays down")
 		}
+	})
+}
+
+// signal is SIGUSR1: the node tells its cell, and stops a moment later.
+func (w *world) signal(m *machine, reboot bool) {
+	m.process.post(func() { m.node.Notify(node.Notice{AtRisk: true, Stopping: true}) })
+	w.after(250*time.Millisecond, func() { w.stop(m, reboot, func() {}) })
+}
+
+// Any three of five machines return, with no reboot.
+func TestAStopOfFiveIsNoWorseThanACrash(t *testing.T) {
+	for _, gap := range []time.Duration{0, 3 * time.Second} {
+		for first := range 5 {
+			inFleet(t, 1, 5, 1, 4, func(w *world) {
+				w.setup.onDemand = 0
+				w.foundAndSettle()
+				all := w.running()
+				for _, m := range all {
+					w.signal(m, false)
+					w.pass(gap)
+				}
+				w.pass(3 * time.Second)
+				for i := range 3 {
+					w.boot(all[(first+i)%5])
+				}
+				w.pass(10 * time.Second)
+				if slices.ContainsFunc(w.shards(), func(shard cluster.ShardID) bool { return w.leader(shard) == nil }) {
+					t.Errorf("%v apart, from machine %d on: a shard stays down", gap, first)
+				}
+			})
+		}
+	}
+}
+
+// Five are stopped. Three restart without a reboot, as they may after a crash, and save a write. Then all reboot, and two of those three are
+// reverted to the stop. With the other two they have the very disks that four of five have after a stop and a reboot, so those must wait.
+func TestTermFourOfFiveCannotTellARebootFromTwoRevertedDisks(t *testing.T) {
+	inFleet(t, 1, 5, 1, 1, func(w *world) {
+		w.setup.onDemand, w.promisesOnly = 0, true
+		w.foundAndSettle()
+		w.startTraffic()
+		s, all := afterReplacing(w, 0), w.running()
+		s.endTraffic()
+		for _, m := range all {
+			w.signal(m, false)
+		}
+		w.pass(3 * time.Second)
+		taken := snapshot(all[:2])
+		for _, m := range all[:3] {
+			w.boot(m)
+		}
+		w.pass(5 * time.Second)
+		s.count(1)
+		for _, m := range all {
+			w.crash(m)
+		}
+		s.swapDisks(taken)
+		s.cutPowerOf(all[3:])
+		if s.tryCount(2) == nil {
+			t.Error("four of five serve")
+		}
+	})
+}
+
+// The machines without a replica die just before one of a shard's last three voters is told to stop.
+func TestAStopNamesNoWitnessThatHasJustDied(t *testing.T) {
+	inFleet(t, 1, 11, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.profile = 0, scripted
+		w.foundAndSettle()
+		w.startTraffic()
+		w.tell(func(s *stage) {
+			s.leaveThree()
+			m := s.followers[0]
+			for _, other := range s.machinesWhere(func(other *machine) bool { return len(other.replicas) == 0 }) {
+				s.crash(other)
+			}
+			s.signal(m, false)
+			s.pass(time.Second)
+			s.boot(m)
+			s.pass(5 * time.Second)
+			s.mustWrite("a shard with three voters stayed down after a restart", hold)
+		})
+	})
+}
+
+// The same, but they die while the voter is stopped. If it resumed without them, its disk could be reverted to the stop, and resume again with them.
+func TestTermARestartWaitsIfMostOfItsWitnessesDieMeanwhile(t *testing.T) {
+	inFleet(t, 1, 11, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.profile = 0, scripted
+		w.foundAndSettle()
+		w.startTraffic()
+		w.tell(func(s *stage) {
+			s.leaveThree()
+			m := s.followers[0]
+			s.stopNow(m, false)
+			witnesses := s.machinesWhere(func(other *machine) bool { return len(other.replicas) == 0 })
+			for _, other := range witnesses {
+				s.crash(other)
+			}
+			s.boot(m)
+			if s.await(20*time.Second, func() bool { return s.admitted(m) }) {
+				t.Error("it has resumed on too few grants")
+			}
+			for _, other := range witnesses {
+				s.boot(other)
+			}
+			s.pass(5 * time.Second)
+			s.mustWrite("a shard stayed down though the witnesses are back", hold)
+		})
 	})
 }

@@ -192,25 +192,25 @@ func TestACellReturnsFromAShutdownAndAReboot(t *testing.T) {
 }
 
 // The first machine leaves empty, and the other five get their signals once it has gone.
-func TestOpenBugTheLastFiveOfALargerShutdownWaitAfterARebootAndALoss(t *testing.T) {
+func TestTermTheLastFiveOfALargerShutdownWaitAfterARebootAndALoss(t *testing.T) {
 	gaps := []time.Duration{35 * time.Second, 0, 0, 0, 0, 0}
-	if down := afterSignals(t, gaps, 1, true); down != nil {
-		t.Skipf("expected to fail: a shard stays down with %s (journal/bugs/clean-stop-then-loss.md)", configText(down))
+	if afterSignals(t, gaps, 1, true) == nil {
+		t.Error("four of five have elected after a reboot, which they could also do on reverted disks")
 	}
 }
 
 // Three of five serve after a crash of all processes.
 func TestAShutdownOfFiveIsNoWorseThanACrash(t *testing.T) {
-	for _, gap := range []time.Duration{0, 2 * time.Second} {
+	for _, gap := range []time.Duration{0, 2 * time.Second, 7 * time.Second} {
 		if down := afterAShutdown(t, 5, 2, gap, false); down != nil {
 			t.Errorf("%v apart: a shard stays down with %s", gap, configText(down))
 		}
 	}
 }
 
-// No protocol passes both this and the test above.
-func TestOpenBugFourOfFiveWaitAfterAShutdownAndAReboot(t *testing.T) {
-	if afterAShutdown(t, 5, 1, 0, true) != nil || afterAShutdown(t, 5, 1, 2*time.Second, true) != nil {
-		t.Skip("expected to fail: four of five are back, and their shards wait (journal/bugs/clean-stop-then-loss.md)")
+// No protocol passes the test above, elects here, and outlasts two reverted disks: see TestTermFourOfFiveCannotTellARebootFromTwoRevertedDisks.
+func TestTermFourOfFiveWaitAfterAShutdownAndAReboot(t *testing.T) {
+	if afterAShutdown(t, 5, 1, 0, true) == nil || afterAShutdown(t, 5, 1, 2*time.Second, true) == nil {
+		t.Error("four of five have elected after a reboot, which they could also do on reverted disks")
 	}
 }
