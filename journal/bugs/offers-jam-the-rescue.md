@@ -55,9 +55,9 @@ These are the shards lost of 400 in the simulation, one run each. Runs a few kB/
 | kB/s | 10 | 11 | 12 | 13 | 14 | 15 | 16 | 18 | 20 | 25 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Before | 208 | 165 | 148 | 151 | 129 | 107 | 56 | 44 | 27 | 33 |
-| After | 26 | 3 | 11 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| After | 38 | 14 | 4 | 7 | 4 | 0 | 0 | 0 | 0 | 0 |
 
-With four holders dead, 150, 146, 164 and 60 were lost at 8, 9, 10 and 12 kB/s, and now 11, 4, 0 and 0. At 70, 75, 85 and 90 kB/s leaders moved 300, 259, 351 and 323 shards before, and 355, 324, 332 and 348 after. The rest were salvaged.
+With four holders dead, 150, 146, 164 and 60 were lost at 8, 9, 10 and 12 kB/s, and now 2, 0, 0 and 0. At 70, 75, 85 and 90 kB/s leaders moved 300, 259, 351 and 323 shards before, and 358, 358, 372 and 366 after. The rest were salvaged.
 On real processes, 1,000 shards on links of 1 Mbit/s lost 104 before and none after, in one run each. Some then needed `recover`.
 
 **What each part gains.** Shards lost at 10 kB/s, with leaders and with four holders dead, on drafts of the change:
@@ -79,10 +79,14 @@ On real processes, 1,000 shards on links of 1 Mbit/s lost 104 before and none af
 | Each holder sends its first copies in another order | No gain |
 | A lost window opens after 1 s or 10 s | 9 and 0 lost at 10 kB/s, against 8 with 3 s. Ten seconds is too long for a pre-vote behind a lost ping |
 | Questions to a leader (`AskLeader`) through the window too | It was in the first version, and lost only 3, 1 and 4 at 10 to 12 kB/s. But such a question counts as unanswered once a later ping is answered. So the survivor of `many_shards_park` gave up its leaders, the doomed nodes took twice the processor time, and up to 3,951 of 8,000 shards did not park. No seed of 2,849 showed it |
+| No `AskLeader` through the window | Salvaged copies then asked for a leader 63,000 times at 10 kB/s, and their machines' links were 46 s behind. So only the question to a known leader passes it |
+| Counting every item, however slow the trickle | A well cell sent pings for its reports and its visits to seeds, which `TestAWellCellSendsNoPingsToCompare` caught. Items now count for 1.5 s. That costs a few shards under 15 kB/s |
+| Counting reports by their packed bytes | They took 370 kB at 15 kB/s, against 186 |
+| Doubling the wait after each lost window | No gain |
 | Letting the first pre-vote of a term pass | The wrong guess at that. It mended nothing, and lost 25 and 54 at 10 and 12 kB/s |
 | Deleting `busyheirs.go` | As few were lost, but a busy machine got 7,717 offers in 4 s, where its test allows 3,500. Each refused offer is news to the window. It stays |
 | Deleting the spacing of orders to voters | 2,018 orders in 6 s on a fast link, where its test allows 1,200. It stays |
 
-**What is left.** Under 13 kB/s, which is about 100 kbit/s, up to 26 of 400 shards are still lost at 10 kB/s or more. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
+**What is left.** Under 15 kB/s, which is 120 kbit/s, up to 38 of 400 shards are still lost at 10 kB/s or more. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
 
 **Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, and for the window `TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks`, `TestTablesDoNotJamTheSalvage`, `TestReportsDoNotQueueBeforeThePlanner` and `TestQuestionsToLeadersDoNotWaitForTheWindow`. Six planted bugs, and the check.

@@ -66,7 +66,7 @@ var lastCopyMutants = []struct {
 	{"repeated messages do not wait until the last have been read", []catcher{simulated("TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks", "have no copy")},
 		edit{"core/roster/window.go", "if w.unread >= windowItems {", "if false {"}},
 	{"a question to a leader waits behind a ping", []catcher{simulated("TestQuestionsToLeadersDoNotWaitForTheWindow", "needless pre-votes")},
-		edit{"core/replica/repeats.go", "kind == wire.Removed", "kind == wire.Removed || kind == wire.AskLeader"}},
+		edit{"core/replica/repeats.go", "r != nil && r.liveLeader() == 0", "r != nil"}},
 	{"reports do not wait until the last have been read", []catcher{simulated("TestReportsDoNotQueueBeforeThePlanner", "over half")},
 		edit{"core/node/report.go", "n.roster.Charge(&r.window, planner, items)", "_ = items"}},
 	{"every join is answered with the table", []catcher{simulated("TestTablesDoNotJamTheSalvage", "over a quarter")},

@@ -12,7 +12,7 @@ import (
 )
 
 // A node may have thousands of replicas that each repeat a message to the same machine: an order to salvage, word that
-// a shard is carried, or a request for a pre-vote. These go through a roster.Window. While that is closed they wait in a
+// a shard is carried, or a search for a leader. These go through a roster.Window. While that is closed they wait in a
 // queue, where a later message of a shard replaces the earlier one of its kind. One that says nothing new is repeated ever more seldom.
 
 const (
@@ -56,10 +56,14 @@ type repeat struct {
 	renewed, first, last time.Duration
 }
 
-// isRepeated reports whether a kind of message is sent again and again, or answers one that is.
-// AskLeader must not wait here: it counts as unanswered once a later ping has been answered.
-func isRepeated(kind wire.ShardKind) bool {
-	return kind == wire.Carried || kind == wire.PreVote || kind == wire.Removed
+// isRepeated reports whether a message is sent again and again, or answers one that is.
+func (h *Host) isRepeated(m *wire.ShardMessage) bool {
+	if m.Kind == wire.AskLeader {
+		// A question to a known leader must not wait: it counts as unanswered once a later ping has been answered.
+		r := h.replicas[m.Shard]
+		return r != nil && r.liveLeader() == 0
+	}
+	return m.Kind == wire.Carried || m.Kind == wire.PreVote || m.Kind == wire.Removed
 }
 
 // sendMessage takes any but word of a carried shard for news, since an election may wait for it.

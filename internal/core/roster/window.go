@@ -13,6 +13,10 @@ import "time"
 const (
 	// windowItems is several times the copies that a machine can fetch in two round trips, so it never lacks work.
 	windowItems = 32
+	// windowSpan is how long an item counts. A trickle fills no link, and so costs a well cell no ping.
+	windowSpan = 1500 * time.Millisecond
+	// A machine that asks for the table only after so long is visiting its seed, and is not in trouble.
+	seldom = 10 * time.Second
 	// mostRest bounds the rest after a window.
 	mostRest = time.Second
 	// windowLost is when an unanswered window opens anyway. The ping may be lost, or only the answers.
@@ -21,8 +25,9 @@ const (
 
 // Window paces one sender's repeated messages to one machine. The zero value is open.
 type Window struct {
-	// unread counts the items since the window last opened.
+	// unread counts the items since a time.
 	unread int
+	since  time.Duration
 	// filled is when the ping left that has yet to be answered, or zero.
 	filled time.Duration
 	// opens is when the rest after the last window ends, and cycle how long that window took with its rest.
@@ -49,6 +54,9 @@ func (r *Roster) Charge(w *Window, to *Peer, items int) {
 	if to == nil || to == r.self {
 		return
 	}
+	if r.now-w.since > windowSpan {
+		w.unread, w.since = 0, r.now
+	}
 	w.unread += items
 	if w.unread >= windowItems {
 		w.filled = r.now
@@ -59,14 +67,16 @@ func (r *Roster) Charge(w *Window, to *Peer, items int) {
 // TimeFor returns how long some items take to get through, at the pace of the last window.
 func (w *Window) TimeFor(items int) time.Duration { return w.cycle * time.Duration(items/windowItems) }
 
-// TakeTable reports whether a machine may be sent the whole table now. That fills a window by itself.
+// TakeTable reports whether a machine may be sent the whole table now. That fills a window by itself, unless the machine seldom asks.
 func (r *Roster) TakeTable(to *Peer) bool {
 	if to == nil {
 		return true
 	}
-	if r.now < r.Opens(&to.tables, to) {
-		return false
+	opens := r.Opens(&to.tables, to)
+	if r.now-opens > seldom {
+		to.tables.opens = r.now
+	} else if r.now >= opens {
+		r.Charge(&to.tables, to, windowItems)
 	}
-	r.Charge(&to.tables, to, windowItems)
-	return true
+	return r.now >= opens
 }
