@@ -49,7 +49,7 @@ def charge_orders
 end
 
 if $PROGRAM_NAME == __FILE__
-  ENV["REDIS_URL"] = "redis://#{ARGV.fetch(0)}"
+  ENV["REDIS_URL"] = "redis://#{ARGV.fetch(0)}/#{Sidekiq::VERSION.to_i < 8 ? 0 : 9}" # both versions run at once, with the same keys
   worker = spawn("#{__dir__}/#{Sidekiq::VERSION.to_i < 8 ? "ruby" : "current"}", "-rsidekiq/cli", "-e", "Sidekiq::CLI.instance.tap(&:parse).run", "--", "-r", File.expand_path(__FILE__), "-q", "urgent", "-q", "default", out: :err)
   begin
     charge_orders
