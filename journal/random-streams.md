@@ -30,7 +30,7 @@ A bug that needs a window of a millisecond still comes and goes with a change. I
 
 ## Plants that were caught by luck
 
-Four of about 390 planted bugs were missed under the new deal. `-timing 1` then missed no other.
+Four planted bugs were missed under the new deal. `-timing 1` then missed no other.
 
 | Plant | It had needed | Now |
 |---|---|---|

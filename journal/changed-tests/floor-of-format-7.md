@@ -13,3 +13,6 @@ and of the gateway's two-phase commit with its three plants. Also 18 fault check
 
 **Second reading** of the fault checks, by a model that had not changed them. Only the release that they begin on and the format that they await differ. Waiting for format 8 is stricter than waiting for `ONCE`.
 `transfers_in_trouble` with `MODE=upgrade`, `plain_history` with `UPGRADE=1` and `images_from_before_an_upgrade_win` each held once.
+
+**Second reading** of the gateway's tests and the names of the deleted ones, by another model. Each deleted test is of a format or a protocol that can no longer run. The slow pipelines keep their limits.
+On real processes, a gateway of 0.8 under load through an upgrade from 0.9 got no wrong answer.

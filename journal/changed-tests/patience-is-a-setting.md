@@ -15,3 +15,6 @@
 | `TestAFailedWatchOfRedisPyDoomsNoLaterCaller` | **Deleted.** redis-py now meets the open bug, as the others do |
 | The plant "a write that is repeated without its token" | A short lifetime no longer ends a hidden token, so the plant has the shard pass over its record |
 | The simulation of `conn` | A fifth crowd, and resends. Only a resent write may get `UNKNOWN`. In the mixed crowd, a pipeline's patient write may fail behind an ordinary one |
+
+**Second reading** of the gateway's tests, the simulation of `conn` and the plants, by a model that did not write them. The table is right, and the renamed tests keep their limits.
+The two in bold are real losses for redis-py, and follow from not guessing at libraries. Both end in a clean error. They belong in the changelog. The simulation's new excuses apply only to resends and to the new crowd.
