@@ -9,3 +9,6 @@
 | `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections`, and that case of `one_tag_swaps_between_publishers.py` | It is now a stated difference | `TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections`. The script gained scripts and a mix |
 | `TestOnlyAListenerThatAsksGetsAMessagesTurn`, `TestABellThatAnOldGatewayStagesKeepsItsSerial` | They were of gateways of 0.8, which are refused | Nothing |
 | `unconfirmed_subscribe_as_on_valkey.py` | It took `PUBLISH`'s count for the messages that came, which can now be more | It counts those that come, with the same limit |
+
+**Second reading, by a model that did not write them.** The removed tests pinned the recall, or gateways of 0.8. What stands in their place forbids any message from before a `SUBSCRIBE`, which is stricter.
+The 10 ms are fair: at one instant of a fake clock the two commands have no order. Two connections' messages are one of the differences that may stay.
