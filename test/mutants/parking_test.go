@@ -15,9 +15,9 @@ var parkingMutants = []struct {
 	{"a learner's log waits for its second copy", []catcher{story("replay_races_a_second_copy", "blank [6]")},
 		edit{"core/replica/survivors.go", "races := f.Move.Restoring() &&", "races := false &&"}},
 	{"no more shards park at once when they are late", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},
-		edit{"core/replica/window.go", "*w++", "*w += 0"}},
+		edit{"core/replica/window/window.go", "*w++", "*w += 0"}},
 	{"elections do not wait for slow disks", []catcher{simulated("TestSlowDisksParkMoreShardsAtOnce", "left to the last seconds")},
-		edit{"core/replica/election.go", "case e.awaitsDisks():", "case false:"}},
+		edit{"core/replica/elect/campaign.go", "case e.awaitsDisks():", "case false:"}},
 }
 
 var countsALaggard = edit{"core/replica/muster.go", "f.Match < m.due", "false"}

@@ -60,7 +60,7 @@ func TestMendMutants(t *testing.T) {
 		simulated("TestDamagedReplicasKeepTheLogForTheOnlySoundOne", "never catches up").catch(t, edit{"core/replica/spill.go", "!r.host.replication.Cramped && r.Unreadable()", "false"})
 	})
 	t.Run("damaged replicas hand the lead round", func(t *testing.T) {
-		simulated("TestDamagedReplicasDoNotHandTheLeadRound", "goes round").catch(t, edit{"core/replica/transfer.go", " && h.now >= t.r.election.keepsLeadUntil", ""})
+		simulated("TestDamagedReplicasDoNotHandTheLeadRound", "goes round").catch(t, edit{"core/replica/elect/successor.go", " && n.now >= t.e.past.keepsLeadUntil", ""})
 	})
 	t.Run("holes that a patch lacks are left", func(t *testing.T) {
 		simulated("TestAShardHealsWhileEachRowIsSoundSomewhere", mendChanged).catch(t, edit{"core/node/mend.go", "patch.Lacks()", "nil"})

@@ -107,7 +107,7 @@ func (h *Host) Report(report *wire.Report) {
 func (h *Host) Strays() []wire.Stray {
 	var strays []wire.Stray
 	for _, r := range h.awake {
-		if r.phase == running && r.election.lead == 0 && h.now-r.election.since > strayAfter {
+		if r.phase == running && r.election.Leader() == 0 && h.now-r.election.LeaderlessSince() > strayAfter {
 			self := r.state.Config.Member(r.ID())
 			votes := self != nil && self.Role != cluster.Learner && r.voice.doubt&blankBit == 0
 			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.salvage.homeless, History: new(r.state.Config.History())})
@@ -131,7 +131,7 @@ func (h *Host) Lodged() (bytes []int64) {
 		return nil
 	}
 	for _, r := range h.ordered {
-		if p := h.Roster.Get(r.nodeOf(r.election.lead)); h.Roster.IsGuest(p) && int(p.Cell) < cluster.MaxCells {
+		if p := h.Roster.Get(r.nodeOf(r.election.Leader())); h.Roster.IsGuest(p) && int(p.Cell) < cluster.MaxCells {
 			bytes = append(bytes, make([]int64, max(int(p.Cell)+1-len(bytes), 0))...)
 			bytes[p.Cell] += r.state.Ledger.Bytes
 		}

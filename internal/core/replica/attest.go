@@ -52,7 +52,7 @@ func (g groupView) LearnCommit(p wire.Position) bool {
 	r := g.r
 	// Any entry of the position's term is that leader's, and so are all before it.
 	commit := min(p.Index, r.log.last())
-	if r.leader == nil && r.election.lead != 0 && commit > r.state.Hard.Commit && r.log.has(commit, p.Term) {
+	if r.leader == nil && r.election.Leader() != 0 && commit > r.state.Hard.Commit && r.log.has(commit, p.Term) {
 		r.raft.Commit(commit)
 		r.drain()
 	}

@@ -37,7 +37,7 @@ func imperilled(r *Replica) bool {
 		return false
 	}
 	doomed := func(node cluster.NodeID) bool { return h.deadline(h.Roster.Get(node)) != noDeadline }
-	return c.Quorum(c.Select(func(m *cluster.Member) bool { return doomed(m.Node) })) && (r.liveLeader() == 0 || doomed(r.liveLeader()))
+	return c.Quorum(c.Select(func(m *cluster.Member) bool { return doomed(m.Node) })) && (r.election.LiveLeader() == 0 || doomed(r.election.LiveLeader()))
 }
 
 // needless returns the machines that a shard with a leader is not offered to: those that outlast its members by moments
@@ -78,14 +78,14 @@ func awaitsLastCopy(r *Replica) bool {
 func (c *carriage) doubtLeader(r *Replica) {
 	const turns = int64(doubtEvery / slowInterval)
 	if (int64(r.shard)+int64(r.host.auditAt))%turns == 0 && r.now()-c.heard >= doubtEvery && awaitsLastCopy(r) {
-		r.election.questionLeader()
+		r.election.QuestionLeader()
 	}
 }
 
 // askStrangers has one that finds no leader ask a few doomed machines that are no members. They may have become so without its knowing.
 func askStrangers(r *Replica) {
 	h := r.host
-	if r.now()-r.election.since < strayAfter || !awaitsLastCopy(r) {
+	if r.now()-r.election.LeaderlessSince() < strayAfter || !awaitsLastCopy(r) {
 		return
 	}
 	strangers := slices.DeleteFunc(slices.Clone(h.Roster.Known()), func(p *roster.Peer) bool {
@@ -124,7 +124,7 @@ func (c *carriage) noteLeaderless(r *Replica, m *wire.ShardMessage) {
 // followsLeader reports whether a replica needs no offered copy, since its own leader can bring it up to date.
 // One of an earlier term may only be waiting for a machine that no longer leads.
 func followsLeader(r *Replica, order *wire.Fetch) bool {
-	return order.Led && r.liveLeader() != 0 && r.Term() >= order.End.Term && r.state.Config.Member(r.ID()) != nil
+	return order.Led && r.election.LiveLeader() != 0 && r.Term() >= order.End.Term && r.state.Config.Member(r.ID()) != nil
 }
 
 // spread tells the other members, for as long as the peril lasts.
@@ -154,7 +154,7 @@ func (c *carriage) begin(r *Replica) {
 
 // opens is begin for the member that was asked. It reports whether the writes that were under way have had time to arrive.
 func (c *carriage) opens(r *Replica) bool {
-	if c.begin(r); c.since != 0 && r.now()-c.since < heirGap && (!abandoned(r) || r.liveLeader() != 0) {
+	if c.begin(r); c.since != 0 && r.now()-c.since < heirGap && (!abandoned(r) || r.election.LiveLeader() != 0) {
 		return false
 	}
 	c.copied = c.end(r, true)

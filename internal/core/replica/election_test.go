@@ -12,10 +12,10 @@ import (
 // A demoted leader is a learner, which cannot campaign. Its asking is all that its idle followers hear.
 func TestALeaderThatAsksForALeaderIsGivenUp(t *testing.T) {
 	n := admittedLoneNode(t)
-	if r := n.hear(wire.ShardMessage{Kind: wire.AskLeader, From: 4, Term: 2}); r.election.lead != 5 {
+	if r := n.hear(wire.ShardMessage{Kind: wire.AskLeader, From: 4, Term: 2}); r.election.Leader() != 5 {
 		t.Errorf("another follower's question cost it its leader: %v", r)
 	}
-	if r := n.hear(wire.ShardMessage{Kind: wire.AskLeader, From: 5, Term: 2}); r.election.lead != 0 || r.election.due == 0 {
+	if r := n.hear(wire.ShardMessage{Kind: wire.AskLeader, From: 5, Term: 2}); r.election.Leader() != 0 || r.election.Due() == 0 {
 		t.Errorf("it still waits for a leader that has stepped down: %v", r)
 	}
 }
@@ -30,7 +30,7 @@ func TestALateVoterWithAShortLogIsAskedAgainAtOnce(t *testing.T) {
 		return slices.ContainsFunc(n.sent, func(m wire.ShardMessage) bool { return m.Kind == wire.PreVote })
 	}
 	r := n.Replica(0)
-	r.election.since, r.election.due = r.now()-2*r.suspicionTimeout(), r.now()
+	n.Advance(r.now()+2*r.suspicionTimeout(), cluster.Moment{})
 	if n.tickElection(); !asked() {
 		t.Fatalf("it does not campaign: %v", r)
 	}
@@ -47,18 +47,18 @@ func TestALateVoterWithAShortLogIsAskedAgainAtOnce(t *testing.T) {
 
 func (n *loneNode) tickElection() {
 	r := n.Replica(0)
-	r.election.tick()
-	n.tickRecovery()
+	r.election.Tick()
+	n.elections.Tick()
 	r.touch()
 	n.settle()
 }
 
-// candidate returns a replica that has just lost its leader, and has asked for pre-votes for term 3.
-func candidate(t *testing.T) (*loneNode, *Replica) {
+// candidate returns a replica that has been without a leader for some time, and has just asked for pre-votes for term 3.
+func candidate(t *testing.T, leaderless time.Duration) (*loneNode, *Replica) {
 	t.Helper()
 	n := admittedLoneNode(t)
 	r := n.hear(wire.ShardMessage{Kind: wire.AskLeader, From: 5, Term: 2})
-	r.election.due = r.now()
+	n.Advance(r.election.Due()+leaderless, cluster.Moment{})
 	n.tickElection()
 	return n, r
 }
@@ -70,7 +70,7 @@ func (n *loneNode) hearVotes(kind wire.ShardKind, term uint64) {
 }
 
 func TestAShortLogsPreVoteDoesNotCallOffAnElectionForThatTerm(t *testing.T) {
-	n, r := candidate(t)
+	n, r := candidate(t, 0)
 	n.hearVotes(wire.PreVoteReply, 3)
 	n.hear(wire.ShardMessage{Kind: wire.PreVote, From: 4, Term: 3, Index: 1, LogTerm: 1})
 	n.tickElection()
@@ -80,31 +80,30 @@ func TestAShortLogsPreVoteDoesNotCallOffAnElectionForThatTerm(t *testing.T) {
 }
 
 func TestLateVotesDoNotStallTheNextRound(t *testing.T) {
-	n, r := candidate(t)
+	n, r := candidate(t, 0)
 	n.hearVotes(wire.PreVoteReply, 3)
-	r.election.due = r.now()
+	n.Advance(r.election.Due(), cluster.Moment{})
 	n.tickElection()
 	n.hearVotes(wire.VoteReply, 3)
 	n.hearVotes(wire.PreVoteReply, 4)
-	if n.hearVotes(wire.VoteReply, 4); !r.Leads() {
+	if n.hearVotes(wire.VoteReply, 4); !r.Leads() || r.Term() != 4 {
 		t.Errorf("with three pre-votes and three votes it is %v", r)
 	}
 }
 
 func TestASplitVoteIsRetriedAtThePaceOfItsRound(t *testing.T) {
-	n, r := candidate(t)
+	n, r := candidate(t, 4*time.Second) // so that its next campaign is over a second away
 	n.hearVotes(wire.PreVoteReply, 3)
-	r.election.campaignIn(3 * time.Second) // as after an overload
 	n.Advance(r.now()+50*time.Millisecond, cluster.Moment{})
 	n.hear(wire.ShardMessage{Kind: wire.VoteReply, From: 2, Term: 3, Reject: true})
-	if wait := r.election.due - r.now(); wait < 200*time.Millisecond || wait > 400*time.Millisecond {
+	if wait := r.election.Due() - r.now(); wait < 200*time.Millisecond || wait > 400*time.Millisecond {
 		t.Errorf("after a round of 50 ms it campaigns again in %v, want four to eight rounds", wait)
 	}
 }
 
 func TestVotesGetTheirFullTimeHoweverLateThePreVotesCame(t *testing.T) {
-	n, r := candidate(t)
-	n.Advance(r.election.due-time.Millisecond, cluster.Moment{})
+	n, r := candidate(t, 0)
+	n.Advance(r.election.Due()-time.Millisecond, cluster.Moment{})
 	n.hearVotes(wire.PreVoteReply, 3)
 	n.Advance(r.now()+r.suspicionTimeout()-time.Millisecond, cluster.Moment{})
 	n.tickElection()

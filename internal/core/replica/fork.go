@@ -14,7 +14,9 @@ import (
 // ledWithin is far longer than an election takes, or a restarted replica's search for its leader.
 const ledWithin = 10 * time.Second
 
-func latelyLed(r *Replica) bool { return r.election.lead != 0 || r.now()-r.election.since < ledWithin }
+func latelyLed(r *Replica) bool {
+	return r.election.Leader() != 0 || r.now()-r.election.LeaderlessSince() < ledWithin
+}
 
 // outlives reports whether a replica id is from after a recovery that this replica's own history has survived:
 // it has lately had a leader, and has a majority that answers, is not fenced and has not gone over to that recovery.
@@ -28,7 +30,7 @@ func (r *Replica) outlives(id cluster.ReplicaID) bool {
 		return !p.Silent() && !p.Fenced && !slices.Contains(r.rebuiltOn, node)
 	}
 	// A leader that has long committed nothing may never, since the recovery has taken one of its voters.
-	stuck := r.leader != nil && !r.leader.ready() && r.now()-r.election.since >= ledWithin
+	stuck := r.leader != nil && !r.leader.ready() && r.now()-r.election.LeaderlessSince() >= ledWithin
 	return latelyLed(r) && !stuck && c.Quorum(c.Select(func(m *cluster.Member) bool { return stays(m.Node) }))
 }
 

@@ -26,8 +26,8 @@ func (r *Replica) seekRepair() {
 	}
 	if l := r.leader; l == nil {
 		r.readySources()
-	} else if f := l.handover.chooseSuccessor(); f != nil && l.mayChange() {
-		l.handover.offerLead(f, false)
+	} else if f := l.transfer.ChooseSuccessor(); f != nil && l.mayChange() {
+		l.transfer.Offer(f, false)
 	}
 }
 
@@ -73,7 +73,7 @@ func (r *Replica) Verify(done func()) {
 // readySources has the other members apply what this one has, if no leader will. Only then can they give it a patch.
 func (r *Replica) readySources() {
 	for _, m := range r.state.Config.Members {
-		if m.ID != r.ID() && r.election.lead == 0 {
+		if m.ID != r.ID() && r.election.Leader() == 0 {
 			r.send(&wire.ShardMessage{Kind: wire.Settled, To: m.ID, Term: r.Term(), Index: r.Applied(), LogTerm: r.state.AppliedTerm, Reject: true})
 		}
 	}
@@ -93,7 +93,7 @@ func (r *Replica) PatchSources() (nodes []cluster.NodeID) {
 // of its own log, which after a recovery it need not be. It brings on the checkpoint that it waits for.
 func (r *Replica) AwaitPatch(s *State) (reached, fits bool) {
 	if r.phase == running && !r.state.Config.Predates(&s.Config) { // a recovery applies entries that had not committed
-		r.election.onSettled(&wire.ShardMessage{Index: s.Applied, LogTerm: s.AppliedTerm, Reject: true})
+		r.election.Step(&wire.ShardMessage{Kind: wire.Settled, Index: s.Applied, LogTerm: s.AppliedTerm, Reject: true})
 		r.drain()
 	}
 	if r.Applied() >= s.Applied && r.drafted < s.Applied {

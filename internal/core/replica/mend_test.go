@@ -37,7 +37,7 @@ func TestAMendNeedsNoLeaderToBringTwoReplicasToOneEntry(t *testing.T) {
 	leaderless := func() (*loneNode, *Replica) {
 		n := admittedLoneNode(t)
 		r := n.hearAdmission(2, 0xbeef0, 2)
-		r.election.loseLeader()
+		r.election.LoseLeader()
 		n.settle()
 		return n, r
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -16,7 +15,7 @@ import (
 // route returns where the shard is, as far as this replica knows.
 func (r *Replica) route() wire.Route {
 	route := wire.RouteOf(r.shard, &r.state.Config, r.Term(), r.state.Config.VoterNodes())
-	route.Leader = r.liveLeader()
+	route.Leader = r.election.LiveLeader()
 	return route
 }
 
@@ -36,10 +35,10 @@ func (h *Host) noteMoved(r *Replica) {
 // quorum, the others may have one that it is cut off from, so it is one of them.
 func (g groupView) Detour(suspect cluster.NodeID, passedOn bool) cluster.NodeID {
 	r := g.r
-	if leader := r.liveLeader(); leader != 0 && (leader == suspect || passedOn) {
+	if leader := r.election.LiveLeader(); leader != 0 && (leader == suspect || passedOn) {
 		return leader
 	}
-	if r.election.withoutLeaderFor() < 2*serve.HoldFor || passedOn {
+	if r.election.WithoutLeaderFor() < 2*serve.HoldFor || passedOn {
 		return 0
 	}
 	var heard cluster.MemberSet
@@ -55,16 +54,4 @@ func (g groupView) Detour(suspect cluster.NodeID, passedOn bool) cluster.NodeID 
 		return 0
 	}
 	return others[r.host.Rand.IntN(len(others))]
-}
-
-// withoutLeaderFor returns how long the replica has had no leader that it could ask. Entries
-// that come by relay name one again and again, though its machine is silent to this one.
-func (e *election) withoutLeaderFor() time.Duration {
-	if e.lead == 0 {
-		return e.r.now() - e.since
-	}
-	if p := e.r.host.Roster.Get(e.r.nodeOf(e.lead)); p != nil && p.Silent() {
-		return e.r.now() - p.SilentSince
-	}
-	return 0
 }

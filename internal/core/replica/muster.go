@@ -99,7 +99,7 @@ func (l *leader) mustered(hopeful bool) bool {
 }
 
 func (l *leader) concludeMuster() {
-	if m := l.muster; m != nil && l.handover.stage == 0 && l.mustered(false) {
+	if m := l.muster; m != nil && !l.transfer.Active() && l.mustered(false) {
 		l.muster = nil
 		l.appendConfig(m.next)
 	}
@@ -110,7 +110,7 @@ func (l *leader) tickMuster() {
 	l.concludeMuster() // one that had answered may have caught up since
 	switch m := l.muster; {
 	case m == nil:
-	case l.handover.stage != 0 || !l.mustered(true) || l.r.now()-m.began >= max(stuckAfter, l.r.suspicionTimeout()):
+	case l.transfer.Active() || !l.mustered(true) || l.r.now()-m.began >= max(stuckAfter, l.r.suspicionTimeout()):
 		l.muster = nil
 		l.reconsider()
 	case l.r.now()-m.asked >= l.r.suspicionTimeout()/3:

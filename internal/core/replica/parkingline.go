@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/replica/window"
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
@@ -35,7 +36,7 @@ type parkingLine struct {
 	waiting, due, running []parkingTurn
 	rehearsal             rehearsal
 	lastCall              lastCall
-	window                window
+	window                window.Window
 	next                  time.Duration
 	// begun counts the turns since the line was last empty.
 	begun int
@@ -90,11 +91,11 @@ func (p *parkingLine) advance(now time.Duration) {
 		l := turn.l
 		ended := l.r.leader != l || now-turn.began >= stuckAfter || (l.mayChange() && l.parking == 0 && !l.config().Joint())
 		if ended {
-			p.window.note(now-turn.began, maxParkings, len(p.due), turn.at-parkedAhead-now)
+			p.window.Note(now-turn.began, maxParkings, len(p.due), turn.at-parkedAhead-now)
 		}
 		return ended
 	})
-	for ; len(p.due) > 0 && len(p.running) < p.window.over(maxParkings); p.due = p.due[1:] {
+	for ; len(p.due) > 0 && len(p.running) < p.window.Over(maxParkings); p.due = p.due[1:] {
 		if turn := p.due[0]; turn.l.r.leader == turn.l {
 			// Voters that go moments later go with them, or the shard would shrink in two or three steps.
 			turn.l.writtenOff, turn.began = turn.at+parkAhead, now
@@ -123,7 +124,7 @@ func (p *parkingLine) add(l *leader) {
 		}
 	}
 	// One that goes by then hands over first, and its successor lines up.
-	if hope > 0 && (h.deadline(h.self()) > due || l.handover.failures > 0) {
+	if hope > 0 && (h.deadline(h.self()) > due || l.transfer.Failed()) {
 		p.waiting = append(p.waiting, parkingTurn{l: l, at: h.now + due.Sub(h.time), hope: hope})
 	}
 }

@@ -33,7 +33,7 @@ func (l *leader) newcomer(o *wire.Order) *roster.Peer {
 // putsOff reports whether an order must wait for its newcomer's answer, or is left to a successor that may reach it.
 // That one gets the order again. A replica hands over once for each configuration, in case none reaches it.
 func (l *leader) putsOff(o *wire.Order) bool {
-	h, p, e := l.r.host, l.newcomer(o), &l.r.election
+	h, p := l.r.host, l.newcomer(o)
 	since := h.now
 	if l.putOff != nil {
 		since, l.putOff = l.putOff.since, nil
@@ -42,7 +42,7 @@ func (l *leader) putsOff(o *wire.Order) bool {
 	case p == nil || p.ID == h.self().ID || (!p.Silent() && p.AnsweredSince(h.now-freshFor)):
 		return false
 	case p.Silent() || h.now-since > 4*l.r.suspicionTimeout(): // it may be heard, and hear nothing
-		return e.handedOver != o.Version+1 && l.handover.handOverBefore(o.Version+1, o.Replica)
+		return l.transfer.HandOverBefore(o.Version+1, o.Replica)
 	}
 	l.putOff = &putOff{*o, since}
 	h.Roster.Check(p.ID)

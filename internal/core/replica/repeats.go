@@ -61,7 +61,7 @@ func (h *Host) isRepeated(m *wire.ShardMessage) bool {
 	if m.Kind == wire.AskLeader {
 		// A question to a known leader must not wait: it counts as unanswered once a later ping has been answered.
 		r := h.replicas[m.Shard]
-		return r != nil && r.liveLeader() == 0
+		return r != nil && r.election.LiveLeader() == 0
 	}
 	return m.Kind == wire.Carried || m.Kind == wire.PreVote || m.Kind == wire.Removed
 }

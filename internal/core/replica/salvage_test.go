@@ -41,7 +41,7 @@ func TestDoomedReplicasSleepWhileAVoterStays(t *testing.T) {
 	w := newStory(t)
 	w.tell("cluster 5 5")
 	for _, m := range w.machines {
-		m.host.transfers.running = maxTransfers
+		m.host.elections.UsualTransfers = 0
 	}
 	w.tell("notice 60s 1 2 3 4", "wait 5s")
 	awake := 0

@@ -460,7 +460,7 @@ func (w *world) show() {
 			standing = "blank"
 		case r.Doubtful():
 			standing = "doubtful"
-		case r.election.lead == 0:
+		case r.election.Leader() == 0:
 			standing = "leaderless"
 		}
 		if standings[standing] = append(standings[standing], m.Addr); r != nil && r.Config().Version > latest.Version {

@@ -250,7 +250,7 @@ func (l *Leader) shareCommit(commit uint64) {
 // announceCommit tells the commit index to a follower that has all the entries and does not know it.
 // No request waits for that, unless the entry changed the membership, which quorum reads go by.
 func (l *Leader) announceCommit(f *Follower) {
-	if f.ID == l.self || f.Match < l.last || f.told >= f.Match || f.told >= l.log.Commit() {
+	if f.ID == l.self || !l.HasAll(f) || f.told >= f.Match || f.told >= l.log.Commit() {
 		return
 	}
 	l.sendCommit(f, f.told >= l.membership)

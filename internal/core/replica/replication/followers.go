@@ -109,6 +109,9 @@ func (l *Leader) keepsUp(f *Follower) bool {
 		f.Match >= l.first && f.Match+maxLag >= l.last && !l.overdue(f)
 }
 
+// HasAll reports whether a follower has acknowledged every entry that has been proposed.
+func (l *Leader) HasAll(f *Follower) bool { return f.Match >= l.last }
+
 func (l *Leader) overdue(f *Follower) bool { return f.owing != 0 && l.node.now-f.owing >= BehindAfter }
 
 // Follower returns the record of a member, or nil.
@@ -262,7 +265,7 @@ func (l *Leader) Tick() (busy bool) {
 		if f.Peer.Silent() {
 			continue
 		}
-		if f.Match >= l.last && f.Admission.Doubt == 0 && f.contact == inTouch && !f.Move.Fetching() {
+		if l.HasAll(f) && f.Admission.Doubt == 0 && f.contact == inTouch && !f.Move.Fetching() {
 			f.owing = 0
 			l.announceCommit(f)
 			continue

@@ -7,9 +7,10 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/elect"
 )
 
-const manyShards = 5 * teamTurn
+const manyShards = 5 * elect.TurnShards
 
 // follower5 is a lone node with many shards, all led by machine 5. The other machines answer its pings.
 type follower5 struct {
@@ -68,7 +69,7 @@ func (n *follower5) shardsThatSent(kind wire.ShardKind) (shards []cluster.ShardI
 func TestCampaignsTakeTurnsUnlessARequestWaits(t *testing.T) {
 	n := newFollower5(t)
 	n.awaitVerdict()
-	if n.pass(10 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) > recoveryBurst*teamTurn {
+	if n.pass(10 * time.Millisecond); len(n.shardsThatSent(wire.PreVote)) > elect.SavedTurns*elect.TurnShards {
 		t.Fatalf("%d campaigns at once", len(n.shardsThatSent(wire.PreVote)))
 	}
 	n.Serving.Serve(clientID, &wire.Request{Shard: manyShards, Seq: 1, Attempt: 1, Write: true})
@@ -116,14 +117,14 @@ func TestPromotionsWaitForCampaigns(t *testing.T) {
 		n.Obey(&wire.Order{Action: wire.Promote, Shard: 1})
 	}
 	for ; len(n.shardsThatSent(wire.PreVote)) < manyShards; n.pass(time.Millisecond) {
-		if len(n.recovery.orders) != 2 || n.recovery.orders[0].Action != wire.Promote {
-			t.Fatalf("%d orders wait beside the campaigns, want a promotion and then a standby", len(n.recovery.orders))
+		if len(n.elections.WaitingOrders()) != 2 || n.elections.WaitingOrders()[0].Action != wire.Promote {
+			t.Fatalf("%d orders wait beside the campaigns, want a promotion and then a standby", len(n.elections.WaitingOrders()))
 		}
 	}
 	for shard := cluster.ShardID(1); shard <= manyShards; shard++ {
 		n.Receive(2, &wire.ShardMessage{Kind: wire.Heartbeat, Shard: shard, From: 2, To: 1, Term: 3})
 	}
-	if n.pass(200 * time.Millisecond); len(n.recovery.orders) != 0 {
+	if n.pass(200 * time.Millisecond); len(n.elections.WaitingOrders()) != 0 {
 		t.Error("it still waits once every shard has a leader")
 	}
 }
