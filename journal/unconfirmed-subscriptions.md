@@ -52,6 +52,7 @@ A subscriber's other channels must not get ahead of such a message. So while any
 
 - The simulation found old messages delivered in its second seed. I blamed a suspended leader, whose monotonic clock stands still, and made the wall clock a witness for that. It is a real case and has a test, but was not this one.
   A script that strayed to its exchange had failed to read the log, and so dated message number 1.
+- A read that looked back past a message which its listener counted as heard went round for ever. No seed met that. An old planted bug did, by hanging in place of failing (`TestALookBackPassesAMessageThatCountsAsHeard`).
 - I first allowed the clocks' rates to differ by a 64th. A stall of a second then missed the first 15 ms, in which a quick task ends. It is now a thousandth.
 - `UNSUBSCRIBE` and `SUBSCRIBE` in one pipeline would have got a message twice, and `PUBLISH` and `SUBSCRIBE` their own. Both were seen on paper, and have tests.
 

@@ -94,3 +94,16 @@ func TestMessagesWithoutAnAudienceAreSoonSwept(t *testing.T) {
 		t.Errorf("%d bytes are left", s.Bytes)
 	}
 }
+
+// A gateway's first write was saved, and it learnt only of its repeat. So it counts a message as heard that its joiner has yet to get.
+func TestALookBackPassesAMessageThatCountsAsHeard(t *testing.T) {
+	s := newShard(t)
+	s.listenTo(1, "{x}a")
+	s.do("publish", "{x}a", "addressed")
+	s.do("publish", "{x}b", "unheard")
+	tuning := s.listenTo(1, "{x}a")
+	tuning.Lookback = &command.Lookback{Within: time.Hour}
+	if news := s.newsOf(false, tuning.HearBody()); !news.Whole || len(news.Messages) != 2 || !news.Messages[0].Unaddressed {
+		t.Errorf("it got %d messages, and whole is %t", len(news.Messages), news.Whole)
+	}
+}

@@ -176,9 +176,9 @@ func hear(x *request, args Args) error {
 	number, next := news.Latest, news.End
 	wanted := func() bool {
 		if next <= allAfter {
-			next = number
+			next = min(next, number)
 		}
-		return next > gone && next <= news.End && (next > allAfter || number > t.Heard)
+		return next > gone && (next > allAfter || number > t.Heard)
 	}
 	news.Through = news.End
 	for wanted() && e.log.err() == nil {
