@@ -33,4 +33,7 @@ CI plays these, and their limits were set with one request a round trip. Each sa
 | `counted/cell-storm.yaml`, `counted/cell-overload.yaml` | `busy_cell` |
 | `testdata/ticks.yaml` | `scenarios` |
 
+`wave.yaml` keeps it too. With the new traffic, one run on 32 quiet cores had a worst p99 of 52 ms for reads and 49.7 for writes, against its limit of 50. The calm before had 17.
+That run is `wave-pipelined.yaml`, which the other scenarios now extend. None of their limits was changed, and they were not played. `calm.yaml`, with its 10 ms, will fail.
+
 The demo has the new traffic. Four runs on two quiet cores each passed, with no error and stalls of 76 to 239 ms against a limit of 2 s.

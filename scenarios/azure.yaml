@@ -1,5 +1,5 @@
 description: Azure's scheduled events, among those of neighbours. One is withdrawn, and one gives under ten seconds.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 fleet: {cloud: azure}
 duration: 90s
 events:

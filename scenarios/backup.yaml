@@ -1,5 +1,5 @@
 description: A backup runs, and clients must not notice.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 aftermath: 1m
 events:
   - {at: 20s, do: backup}

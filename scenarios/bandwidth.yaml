@@ -1,5 +1,5 @@
 description: Links are slower out than in, and in mid-wave they slow down unannounced, as when burst credit runs out.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 links: {node_mbit: 75, out_mbit: 50}
 heal_within: 60s
 events:

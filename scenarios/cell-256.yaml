@@ -1,5 +1,5 @@
 description: 256 nodes with 25,600 shards, on one box, lose a quarter of their number.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 fleet:
   pools:
     - {name: m6gd.a, zone: zone-a, family: m6gd, nodes: 64}

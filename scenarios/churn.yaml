@@ -1,5 +1,5 @@
 description: Machines come and go one at a time, as in eight hours at 3% an hour.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 replacements: {after: 45s, up_to: 60s}
 duration: 150s
 events:

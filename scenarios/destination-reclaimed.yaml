@@ -1,5 +1,5 @@
 description: Machines are taken while they receive repairs, and so are young replacements while they receive standbys.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 replacements: {after: 10s}
 duration: 100s
 heal_within: 60s

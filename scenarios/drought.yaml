@@ -1,5 +1,5 @@
 description: Disks are 60% full before any standby, a quarter of the fleet goes, and replacements are eight minutes away.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 data: {disk_full: 0.6}
 replacements: {after: 8m}
 duration: 100s

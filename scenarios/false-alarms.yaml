@@ -1,5 +1,5 @@
 description: Most hints lead nowhere, some notices have no hint, and notices are withdrawn and repeated.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 duration: 100s
 events:
   - {at: 15s, do: hint, count: 10, over: 10s}

@@ -1,5 +1,5 @@
 description: One instance family goes in one zone, then a second, then the third.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 fleet:
   pools:
     - {name: m6gd.a, zone: zone-a, family: m6gd, nodes: 6}

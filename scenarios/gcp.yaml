@@ -1,5 +1,5 @@
 description: Google Cloud's notices, which carry no deadline, take one machine and then two at once.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 fleet: {cloud: gcp}
 duration: 90s
 events:

@@ -1,5 +1,5 @@
 description: The metadata service misbehaves in every known way while its machine is reclaimed.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 duration: 130s
 events:
   - {at: 10s, do: metadata, count: 1, fault: expired-tokens}

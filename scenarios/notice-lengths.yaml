@@ -1,5 +1,5 @@
 description: Notices from the longest to none, and a kill before the stated deadline.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 duration: 135s
 events:
   - {at: 10s, do: reclaim, pool: m6gd.a, count: 1, notice: 120s}

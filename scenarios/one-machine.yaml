@@ -1,5 +1,5 @@
 description: One machine holds more than its link can send in the notice, and there are no standbys.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 fleet: {no_standbys: true}
 # Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
 traffic: {probe_rate: 5000}

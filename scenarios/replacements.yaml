@@ -1,5 +1,5 @@
 description: A quarter more machines arrive, and are filled without clients noticing.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 aftermath: 2m
 events:
   - {at: 20s, do: arrive, count: 10, pools: [c6gd.a, r6gd.a, m5d.b, c5d.b, r5d.b, m6id.c, c6id.c, r6id.c]}

@@ -1,5 +1,5 @@
 description: A recorded trace of reclamations, given with --trace, is replayed on three pools.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 duration: 150s
 heal_within: 60s
 events:

@@ -1,5 +1,5 @@
 description: Machines come back at the same address with an empty or an old disk, and others freeze.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 duration: 90s
 events:
   - {at: 15s, do: crash, count: 1, disk: empty, for: 2s}

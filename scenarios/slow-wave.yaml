@@ -1,5 +1,5 @@
 description: A quarter of the fleet goes over ten minutes (scaled to 150 s), then a second pool before any replacement.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 # Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
 traffic: {probe_rate: 5000}
 duration: 240s

@@ -1,5 +1,5 @@
 description: The links between zones are too thin for the wave, and shards that lose a second copy must not wait behind the rest.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 # With standbys nothing but those second copies would have to move.
 fleet: {no_standbys: true}
 # At full rate the nodes could receive 1,500 Mbit/s; the six directions between zones carry 360 in all.

@@ -1,5 +1,5 @@
 description: The pool with a quarter of the machines, and one more machine, vanish without notice.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 events:
   - {at: 20s, do: reclaim, pool: m6gd.a, notice: 0s}
   - {at: 20s, do: reclaim, count: 1, notice: 0s}

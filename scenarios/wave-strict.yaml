@@ -1,5 +1,5 @@
 description: The pool with a quarter of the machines goes at once, and clients must not notice.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 # Each shard is probed every 0.8 s, so a stall that meets many cold shards meets some probes.
 traffic: {probe_rate: 5000}
 aftermath: 1m

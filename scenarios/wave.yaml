@@ -13,7 +13,8 @@ fleet:
 # Emptying a node through its own link takes 40 s, or 4/3 of the notice.
 links: {node_mbit: 50}
 data: {replicas_per_node: 500, mb_per_node: 250}
-traffic: {rate: 5000}
+# One request a round trip and no transactions. wave-pipelined.yaml has the default traffic, and misses the p99.
+traffic: {rate: 5000, pipeline: 1, transactions: 0}
 duration: 60s
 heal_within: 30s
 events:

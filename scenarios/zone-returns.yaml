@@ -1,5 +1,5 @@
 description: A zone drops off the network for 20 s. Once its leaders are replaced, neither that nor its return may be noticed.
-extends: [wave.yaml]
+extends: [wave-pipelined.yaml]
 aftermath: 1m
 events:
   - {at: 20s, do: cut, zone: zone-b, role: all, for: 20s}
