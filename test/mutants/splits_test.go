@@ -35,6 +35,8 @@ func TestSplitMutants(t *testing.T) {
 			edit{"core/replica/hollow.go", "&& hasRows(r) && r.host.Disk.Free() <=", "&& false && r.host.Disk.Free() <="}},
 		"a doomed machine keeps the upper half": {simulated("TestADoomedMachineHandsOnTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/salvage.go", "(led && r.state.Hollow)", "r.state.Hollow"}},
+		"a planner that deletes a parent leaves a child no vote": {simulated("TestAPlannersVerdictOnAParentLeavesTheChildItsVoter", "lost a vote"),
+			edit{"core/replica/install.go", "&parting{verdict.Depth, partingOf(r).doubt}", "&parting{verdict.Depth, blankBit}"}},
 		"a planner has the upper half deleted": {simulated("TestAPlannersVerdictOnAParentLeavesTheUpperHalf", "go with the parent"),
 			edit{"core/planner/observe.go", "stray.Depth = c.Depth", ""}},
 		"a hollow replica overlaps a snapshot": {simulated("TestASnapshotLeavesNoHollowAmongItsOwnHashes", "one replica of each hash"),

@@ -56,3 +56,25 @@ func TestAReplicaThatARecoveryOvertakesLeavesNoHollow(t *testing.T) {
 		c.recoverCells()
 	})
 }
+
+// A member is cut off, misses the split and is removed from the parent. The planner tells it so before any member does.
+// The child still counts on its vote, and has lost no disk of it.
+func TestAPlannersVerdictOnAParentLeavesTheChildItsVoter(t *testing.T) {
+	inCradle(t, func(c *cradle) {
+		m := c.followers[0]
+		mend := c.sever(&m.host)
+		c.split()
+		if !c.awaitRemoval(m, time.Minute) {
+			fail("a machine that is cut off stays a member", "")
+		}
+		tell := c.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &m.host && len(f.Shard) > 0 })
+		mend()
+		if !c.await(time.Minute, func() bool { return m.replicas[child] != nil }) {
+			fail("the child's replica goes with the parent's", "")
+		}
+		if m.replicas[child].doubtful {
+			fail("the child has lost a vote", "%v", m.replicas[child].replica)
+		}
+		tell(false)
+	})
+}
