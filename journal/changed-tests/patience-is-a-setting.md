@@ -18,3 +18,6 @@
 
 **Second reading** of the gateway's tests, the simulation of `conn` and the plants, by a model that did not write them. The table is right, and the renamed tests keep their limits.
 The two in bold are real losses for redis-py, and follow from not guessing at libraries. Both end in a clean error. They belong in the changelog. The simulation's new excuses apply only to resends and to the new crowd.
+
+**Second reading,** by a model that had not written this. The two marked changes are real losses for redis-py at its defaults, and follow from the rule that nothing is inferred from a library. Both cost an error and no wrong answer, so they belong in the known issues and the changelog.
+The other changes keep each limit and fault. On real processes, patient clients' random pipelines under stalls, crashes and lost replies got Valkey's reply 142,629 times of 142,629, and 99,414 times of 99,414 on nodes of 0.9.
