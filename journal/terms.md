@@ -47,3 +47,8 @@ Two rows were proposed, and refused:
 - **Lifetimes end early** on Valkey when a slow clock is mended. But spotkv's case needs no wrong clock, only machines that stop and start in turn with no time daemon. Valkey is right then.
 
 The expected failure on `TIME` across cells showed its fall in only 4 of 30 runs, and passed in silence otherwise. Its successor asks each cell in turn, and shows it every time.
+
+**An unconfirmed subscriber in a failover.** Since exchanges keep messages, one is still missed if its shard's leader changes before the subscription is confirmed (`unconfirmed_subscriber_in_a_failover`, three runs of three).
+A Valkey that stands still misses it too, and confirms the subscription all the same, if the publisher's connection was ready first (`unconfirmed_subscriber_in_a_stall_on_valkey`, three of three). So it is a term.
+
+**A patient write that gets `UNKNOWN`** after its gateway was away for minutes is none. A gateway stood still for 290 s, and 17 writes of its 32 clients got that. None applied twice. A Valkey that stands still answers them all.

@@ -20,8 +20,9 @@ def story():
         need(isinstance(told := client.insist("EVAL", "redis.call('incr', KEYS[1]) return redis.call('time')", 1, "k"), list), f"the script got {told}")
         times.append(int(told[0]) + int(told[1]) / 1e6)
         time.sleep(0.05)
-    back = max(a - b for a, b in zip(times, times[1:]))
-    expect(back < 0, f"TIME went back by {back:.2f} s from one script to the next")
+    steps = [a - b for a, b in zip(times, times[1:])]
+    back = max(steps)
+    expect(back < 0, f"TIME went back by {back:.6f} s, at script {steps.index(back) + 1}")
     return f"TIME rose in each of {len(times)} scripts"
 
 
