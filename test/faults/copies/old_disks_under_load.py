@@ -5,6 +5,7 @@
     instead   copies take their originals' places, and the other machines may lose power
     reverted  one or two disks are reverted in place, and the other machines may lose power
     moved     machines stop in turn, and each goes on from a fresh copy. Then all lose power, and the discarded originals start beside them
+    former    all machines are replaced, and then reverted in place. They elect behind a cut, meet the true cell, and are stopped
 
 With UPGRADE=1 the cell begins with LAST_SPOTKV. Some machines are upgraded before the images, and the rest before or after the story.
 
@@ -153,8 +154,38 @@ def moved(m, names):
     heals(m, "with the discarded originals")
 
 
+def former(m, _):
+    old = m.originals
+    take_images(m, old)
+    m.originals = [m.add(m.pool(name)) for name in old]
+    m.releases |= dict.fromkeys(m.originals, m.this)
+    time.sleep(4)
+    need(m.spotkv("drain", "--seed", m.addresses(m.originals), *old, seconds=80).returncode == 0, "the drain failed")
+    stop(m, old, "power loss")
+    time.sleep(dice.choice([1, 8]))
+    m.cut(old)
+    for name in old:
+        revert(m.path(name), m.path(name + ".image"))
+    for _ in range(dice.choice([1, 1, 3])):
+        stop(m, [name for name in old if m.running(name)], "power loss")
+        for name in old:
+            m.node(name, *m.place[name], at=m.address[name], seeds=m.addresses(old + m.originals))
+        m.note("the reverted machines", "elected" if within(20, lambda: m.healthy(seeds=m.addresses(old))) else "did not elect")
+    down = dice.choice([[], m.originals[:2], m.originals, m.originals])
+    stop(m, down, any_stop())
+    m.heal()
+    time.sleep(dice.choice([0, 12]))
+    for name in down:
+        start(m, [name])
+        time.sleep(dice.choice([0, 0, 3]))
+    time.sleep(dice.choice([3, 20]))
+    m.note(m.health())
+    stop(m, old, "power loss")
+    heals(m, "once the reverted machines are stopped")
+
+
 def story():
-    this, play = lib._binary, dice.choice([beside, beside, beside, instead, instead, reverted, moved])
+    this, play = lib._binary, dice.choice([beside, beside, beside, instead, instead, reverted, moved, former])
     play = globals()[E("STORY", play.__name__)]
     say("seed", SEED, play.__name__)
     if E("UPGRADE"):
@@ -168,7 +199,7 @@ def story():
     order = dice.sample(m.originals, len(m.originals))
     names = order[:dice.choice([1, 2, 3, 3, 4, 6, 6])]
     try:
-        upgrade(m, order[:dice.randint(len(names), len(order))] if play is not reverted else order[:dice.randint(0, len(order))])
+        upgrade(m, order[:dice.randint(0 if play in (reverted, former) else len(names), len(order))])
         if not CONTROL:
             play(m, names)
         upgrade(m, m.originals)
