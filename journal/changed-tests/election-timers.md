@@ -6,3 +6,5 @@ Five tests in `replica/election_test.go` wrote to the election's times. Those ar
 - `TestASplitVoteIsRetriedAtThePaceOfItsRound` set the next campaign 3 s away. It now leaves the replica leaderless for 4 s, which puts that over a second away. The wait that it requires, 200 to 400 ms, is the same.
 
 `TestDoomedReplicasSleepWhileAVoterStays` stopped transfers by counting 16 as running. It now sets their bound to zero.
+
+**Second reading, by a model that did not write them.** Each test asserts what it did, and the first one more. The split vote still starts from a campaign that is due well past 400 ms, so its bounds still bite.

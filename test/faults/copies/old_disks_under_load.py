@@ -4,13 +4,13 @@
     beside    copies run at new addresses beside their originals, perhaps cut off with a gateway, while the originals may lose power
     instead   copies take their originals' places, and the other machines may lose power
     reverted  one or two disks are reverted in place, and the other machines may lose power
-    moved     machines stop in turn, and each goes on from a fresh copy. Then all lose power, and the discarded originals start beside them
+    moved     machines stop in turn, and each goes on from a fresh copy. Then all lose power, and two (TWINS) discarded originals start too
     former    all machines are replaced, and then reverted in place. They elect behind a cut, meet the true cell, and are stopped
 
 With UPGRADE=1 the cell begins with LAST_SPOTKV. Some machines are upgraded before the images, and the rest before or after the story.
 
 Right: the traffic's record breaks no promise. Every shard heals by itself, at the latest when over two machines have their true disks back.
-Control: no image is used. SEED repeats a choice, and STORY names one.
+Control: no image is used. SEED repeats the choices, STORY names one, and DISKS says how many.
 """
 import hashlib
 import lib
@@ -147,7 +147,9 @@ def moved(m, names):
         expect(m.command("wait", "--machine", name, "--steady", "1s").returncode == 0, f"{name} did not come back on its copy")
     time.sleep(dice.choice([0, 3]))
     stop(m, m.originals, dice.choice(["power loss", "reboot"]))
-    start_copies(m, names, [name + "c" for name in names], ",".join(m.network(name + "c") + ":7000" for name in names) + "," + m.addresses(m.originals))
+    twins = names[:int(E("TWINS", 2))]
+    discarded = [name + "c" for name in twins]
+    start_copies(m, twins, discarded, ",".join(m.network(name) + ":7000" for name in discarded) + "," + m.addresses(m.originals))
     time.sleep(dice.choice([0, 12]))
     start(m, m.originals)
     time.sleep(10)
@@ -197,7 +199,7 @@ def story():
     m.traffic("-carts", 300, "-scale", 0.3)
     lib._binary = m.binary = this
     order = dice.sample(m.originals, len(m.originals))
-    names = order[:dice.choice([1, 2, 3, 3, 4, 6, 6])]
+    names = order[:int(E("DISKS", dice.choice([1, 2, 3, 3, 4, 6, 6])))]
     try:
         upgrade(m, order[:dice.randint(0 if play in (reverted, former) else len(names), len(order))])
         if not CONTROL:
