@@ -38,7 +38,8 @@ type repeatQueue struct {
 	latest map[repeatKey]*repeat
 	// urgent are news of shards that have no safe copy. They go before the others.
 	urgent, others []*repeat
-	used           time.Duration
+	// opened and used are when it was given its first and its latest message.
+	opened, used time.Duration
 }
 
 // repeatKey names what a message replaces. An order's kind is zero.
@@ -68,7 +69,7 @@ func (h *Host) isRepeated(m *wire.ShardMessage) bool {
 
 // sendMessage takes any but word of a carried shard for news, since an election may wait for it.
 func (rp *repeater) sendMessage(to cluster.NodeID, m *wire.ShardMessage, now time.Duration) {
-	q := rp.queueFor(to)
+	q := rp.queueFor(to, now)
 	r := q.find(repeatKey{m.Shard, m.Kind})
 	was := &r.message
 	if m.Kind != wire.Carried || m.To != was.To || m.Term != was.Term || m.Index != was.Index {
@@ -81,7 +82,8 @@ func (rp *repeater) sendMessage(to cluster.NodeID, m *wire.ShardMessage, now tim
 
 // sendOrder takes the order of a salvage.
 func (rp *repeater) sendOrder(to cluster.NodeID, order *wire.Fetch, now time.Duration) {
-	q := rp.queueFor(to)
+	q := rp.queueFor(to, now)
+	order.Late = order.Late && now-q.opened >= move.OfferTime // leaders have the first use of a new machine
 	r := q.find(repeatKey{shard: order.Shard})
 	if r.order != nil && isNews(order, r.order) {
 		r.first = 0
@@ -96,12 +98,12 @@ func isNews(order, was *wire.Fetch) bool {
 	return order.Led != was.Led || order.Late != was.Late || order.Urgency.Safe != was.Urgency.Safe || (order.End != was.End && !order.Led)
 }
 
-func (rp *repeater) queueFor(to cluster.NodeID) *repeatQueue {
+func (rp *repeater) queueFor(to cluster.NodeID, now time.Duration) *repeatQueue {
 	i := slices.IndexFunc(rp.queues, func(q *repeatQueue) bool { return q.to == to })
 	if i >= 0 {
 		return rp.queues[i]
 	}
-	q := &repeatQueue{to: to, latest: map[repeatKey]*repeat{}}
+	q := &repeatQueue{to: to, opened: now, latest: map[repeatKey]*repeat{}}
 	rp.queues = append(rp.queues, q)
 	return q
 }
