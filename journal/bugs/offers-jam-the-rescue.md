@@ -1,4 +1,4 @@
-# Offers of salvages crowded out the rescue, and half of the shards were lost
+# Offers of salvages crowded out the rescue, and half of the shards were lost (open in part)
 
 **Found by** a model tester, on real processes (`test/faults/waves/offers_jam_the_rescue.py`).
 
@@ -58,7 +58,18 @@ These are the shards lost of 400 in the simulation, one run each. Runs a few kB/
 | After | 38 | 14 | 4 | 7 | 4 | 0 | 0 | 0 | 0 | 0 |
 
 With four holders dead, 150, 146, 164 and 60 were lost at 8, 9, 10 and 12 kB/s, and now 2, 0, 0 and 0. At 70, 75, 85 and 90 kB/s leaders moved 300, 259, 351 and 323 shards before, and 358, 358, 372 and 366 after. The rest were salvaged.
-On real processes, 1,000 shards on links of 1 Mbit/s lost 104 before and none after, in one run each. Some then needed `recover`.
+
+**On real processes no gain is shown.** These are the shards lost of 1,000, on a machine of 32 cores whose load was 30 to 150. The first run at 1 Mbit/s looked like a cure, and was luck.
+
+| Links | Release 0.9 | With the window |
+|---|---|---|
+| 2 Mbit/s | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 1 Mbit/s, load under 60 | 104, 255, 0, 192 | 0, 140, 0, 0, 184, before the last fix below |
+| 1 Mbit/s, load over 120 | Not run | 30, 199, 151, 0, 60, 139, 203 |
+
+At 1 Mbit/s the first copies alone need 5 MB, and the three links carry 11 MB in the notice. That is past the simulation's bound, which leaves half of a link and 8 s to spare.
+A trace of the planner showed the right order: first copies had nearly all of its orders. But their pace fell from 70 a second to 10, while the links stayed two thirds full. What fills them then was not traced. The guess is the handovers and parking of the shards that have moved already.
+
 
 **What each part gains.** Shards lost at 10 kB/s, with leaders and with four holders dead, on drafts of the change:
 
@@ -84,9 +95,11 @@ On real processes, 1,000 shards on links of 1 Mbit/s lost 104 before and none af
 | Counting reports by their packed bytes | They took 370 kB at 15 kB/s, against 186 |
 | Doubling the wait after each lost window | No gain |
 | Letting the first pre-vote of a term pass | The wrong guess at that. It mended nothing, and lost 25 and 54 at 10 and 12 kB/s |
+| Timing the first use of a new machine by each replica's own offers | That time began again whenever every heir was busy, so offers hardly ever said that leaders were late. Only real processes showed it. It is the age of the machine's queue again |
+| Taking late offers before the leaders' copies | 225, 337 and 415 lost at 1 Mbit/s, against 139 and 203 beside them |
 | Deleting `busyheirs.go` | As few were lost, but a busy machine got 7,717 offers in 4 s, where its test allows 3,500. Each refused offer is news to the window. It stays |
 | Deleting the spacing of orders to voters | 2,018 orders in 6 s on a fast link, where its test allows 1,200. It stays |
 
-**What is left.** Under 15 kB/s, which is 120 kbit/s, up to 38 of 400 shards are still lost at 10 kB/s or more. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
+**What is left.** On real links of 1 Mbit/s, the above. In the simulation, under 15 kB/s, which is 120 kbit/s, up to 38 of 400 shards are still lost at 10 kB/s or more. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
 
 **Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, and for the window `TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks`, `TestTablesDoNotJamTheSalvage`, `TestReportsDoNotQueueBeforeThePlanner` and `TestQuestionsToLeadersDoNotWaitForTheWindow`. Six planted bugs, and the check.
