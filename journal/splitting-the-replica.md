@@ -77,3 +77,64 @@ The rules themselves were not copies of each other, and each has a fault test th
 
 `fifo.Drop`, the store's `queue` and `deque` were left as three. The store's is a mailbox between goroutines. A `deque` keeps 16 slots once it is used,
 which for the five lines of requests in every idle shard would be tens of kilobytes.
+
+## The second split: replication, elections and rescues
+
+### The problem
+
+The types above owned their state but pointed back at the replica, as in `l.r.host.Roster`. Package `replica` had grown to 70 files and 9,000 lines.
+[Takeover and batching](takeover-and-order.md) are to change who gets an entry and when a replica campaigns, and nothing said what that code may touch.
+
+### The result
+
+| Package | Lines | Its types | What it asks of the replica |
+|---|--:|---|---|
+| `replication` | 1,550 | `Node`, `Leader`, `Follower` | `Group`, 10 methods; `Log`, 7 |
+| `elect` | 1,690 | `Node`, `Election`, `Transfer` | `Group`, 13, and one `Status` of 14 facts; `Term`, 4; `Shards`, 3 |
+| `rescue` | 1,770 | `Node`, `Shard`, `Leader` | `Group`, 9; `Term`, 8; `Shards`, 5; that `Log` and 2 more |
+| `replica` | 5,420 | | |
+
+Each has a type for each lifetime: the machine, the replica, the term. `rescue` imports the other two, and `elect` imports `replication`. All that they see of the rest is in `seam.go` and `raftView`.
+
+### The seams
+
+Only the chosen ones were built. The others were rejected from reading.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How do they drive Raft? | They hold the `consensus.Node`, which is a narrow package already | An interface, which is what made the first split give up on elections |
+| Return actions, or call? | They call | `Tick` returning a list of actions. A handler reads what its own earlier steps did to Raft, and a list would reorder sends and random draws, so no hash could check the move |
+| How do messages cross? | By value | A pointer through an interface moves every message to the heap |
+| How does `elect` learn of the replica? | It pulls one `Status`. A handler sees the replica as of its last drain, so that cannot go stale within it | A method for each fact, which is the old struct again |
+| How does `replication` learn of the log? | `Commit`, `Applied` and `Term` on each write's path, and one `Extent` for catching up | A package for the log. It is the better end, but the spool and checkpoints would have had to move with it |
+| Who owns a follower's record? | `replication`, with exported fields, as Raft's own tracker has | A table for each part, each to be lined up with every configuration. **The price:** `Admission`, `Pledge` and `Confirmed` lie there, and other packages write them |
+| Who chooses the synchronous voters in a wave? | `replication` asks its `Group` for the survivors | Importing `rescue`, which needs the followers and so would be a cycle |
+
+The leader's side of admission, the rounds of reads and the queue of repeated messages stayed in `replica`.
+So did the tests that run whole hosts, which is nearly all: with a fake `Group` they would no longer check the wiring.
+
+### The election's times
+
+`due`, `urgent`, `round`, the question's stage and its time turned out to exclude each other, since every change went through one function that reset the rest. They are now one timer with six states.
+Deposing a slow leader did not fit. It holds while the timer's due time is the one that it set, which survives the granting of a vote. It stays a small struct beside the timer, and takeover is to delete it.
+The other times were never states: they went to the candidacy, the replica's own vote, past transfers and `rescue`.
+
+### The checks
+
+Each move left the trace hashes of seeds 1 to 200 as they were on the commit before it. Each plant whose text moved was planted again, and all plants in the core were compiled.
+
+No instruction counter was to be had, and the machine was busy: runs in turn differed by 30%. So both builds ran `BenchmarkAWrite` at once on one core, and shared its weather. The figures are CPU over that of the commit before.
+
+| Move | Three pairs | Allocations for a write |
+|---|---|---|
+| `replication` | 0.99, 1.01, 1.01 | The same |
+| `elect` | 0.97, 0.98, 0.99 | The same |
+| `rescue`, its leader allocated apart | 1.01, 1.04, 1.04; again 1.00, 1.00, 0.99 | The same |
+| `rescue`, its leader inside the replica's | 0.99, 0.99, 1.03 | The same |
+
+So the method resolves about 3%, and shows no change.
+
+### What it cost, and what it found
+
+The four packages have 1,400 lines more than the one had: contracts, package comments, and one statement to a line. Nothing was deleted, since a pure move cannot.
+One unit test [had never reached its case](changed-tests/election-timers.md).

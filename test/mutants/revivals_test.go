@@ -67,7 +67,7 @@ func TestRevivalMutants(t *testing.T) {
 		"a shutdown crowds a zone": {simulated("TestAShutdownInALoopOutlastsAZone", "a shard stays down"),
 			edit{"core/membership/linger.go", "return conditions[voter].Lingering && ", "return false && "}},
 		"a voter with a signal is never replaced in a crowded zone": {simulated("TestSignalsToTwoZonesStillMoveEveryShardToTheThird", "a client saw an error"),
-			edit{"core/replica/reconfigure.go", "(shutdown || !l.r.host.takenWithin(f.Peer, 2*ahead))", "true"}},
+			edit{"core/replica/reconfigure.go", "(shutdown || !l.r.host.rescues.TakenWithin(f.Peer, 2*ahead))", "true"}},
 		"the last nodes to stop repair for the first": {simulated("TestNoShardIsRepairedWhileItsCellStops", "a shard has moved"),
 			edit{"core/planner/stopping.go", "return m.silent() && m.Stopping()", "return false && m.Stopping()"}},
 		"no cell speaks of a former self": {planned("TestAFormerSelfIsDeletedInWhicheverCell", "replicas are deleted on"),

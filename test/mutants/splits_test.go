@@ -34,7 +34,7 @@ func TestSplitMutants(t *testing.T) {
 		"a full disk drops the upper half": {simulated("TestAFullDiskKeepsTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/hollow.go", "&& hasRows(r) && r.host.Disk.Free() <=", "&& false && r.host.Disk.Free() <="}},
 		"a doomed machine keeps the upper half": {simulated("TestADoomedMachineHandsOnTheUpperHalf", "a recovery loses"),
-			edit{"core/replica/salvage.go", "(led && r.state.Hollow)", "r.state.Hollow"}},
+			edit{"core/replica/rescue/salvage.go", "(led && s.group.Hollow())", "s.group.Hollow()"}},
 		"a planner that deletes a parent leaves a child no vote": {simulated("TestAPlannersVerdictOnAParentLeavesTheChildItsVoter", "lost a vote"),
 			edit{"core/replica/install.go", "&parting{verdict.Depth, partingOf(r).doubt}", "&parting{verdict.Depth, blankBit}"}},
 		"a planner has the upper half deleted": {simulated("TestAPlannersVerdictOnAParentLeavesTheUpperHalf", "go with the parent"),

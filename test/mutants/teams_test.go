@@ -19,7 +19,7 @@ func TestPlacementMutants(t *testing.T) {
 		"a new cell has no anchors": {simulated("TestEveryShardParksOnItsAnchor", "lose their majority"),
 			edit{"core/planner/anchors.go", "anchorCeiling = 8", "anchorCeiling = 0"}},
 		"salvage orders flood a voter": {simulated("TestSalvageOrdersToAVoterAreSpacedOut", "orders to the last voter"),
-			edit{"core/replica/salvage.go", "voterOrderGap = 30", "voterOrderGap = 0"}},
+			edit{"core/replica/rescue/timeouts.go", "voterOrderGap = 30", "voterOrderGap = 0"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/core/replica/rescue"
 )
 
 // No planner can have a salvaged copy give way, so the node itself keeps those from taking the room of a rescue.
@@ -21,7 +22,7 @@ const (
 // queued returns the bytes that are to come, but for spare copies, and those.
 func (q *fetches) queued() (needed, spare int64) {
 	for _, f := range q.queue {
-		if replica.OrdersSpare(&f.Fetch) {
+		if rescue.OrdersSpare(&f.Fetch) {
 			spare += f.Bytes
 		} else {
 			needed += f.Bytes
@@ -33,7 +34,7 @@ func (q *fetches) queued() (needed, spare int64) {
 // hasRoomFor gives the room of spare copies to any other. A salvaged copy that is not the last leaves room for rescues too.
 func (q *fetches) hasRoomFor(order *wire.Fetch) bool {
 	bytes, spare := q.queued()
-	if bytes += order.Bytes; replica.OrdersSpare(order) {
+	if bytes += order.Bytes; rescue.OrdersSpare(order) {
 		bytes += spare
 	} else {
 		bytes -= q.space.spares
@@ -53,7 +54,7 @@ func (q *fetches) evictSpares() {
 		return
 	}
 	for _, f := range q.queue {
-		if replica.OrdersSpare(&f.Fetch) {
+		if rescue.OrdersSpare(&f.Fetch) {
 			f.ordered = -expiryOf(&f.Fetch)
 		}
 	}
@@ -63,7 +64,7 @@ func (q *fetches) evictSpares() {
 
 // expiryOf returns how long an order holds. Those for spare copies are repeated less often.
 func expiryOf(order *wire.Fetch) time.Duration {
-	if replica.OrdersSpare(order) {
+	if rescue.OrdersSpare(order) {
 		return 3 * fetchExpiry
 	}
 	return max(fetchExpiry, 3*order.Every)

@@ -26,7 +26,7 @@ func (a *account) serves() wire.Service {
 	switch c := a.l.config(); {
 	case !c.Quorum(able) || a.l.saved < a.l.first:
 		return wire.ServesNothing
-	case c.Saves(able) && !carried(a.l): // or a planner would have the salvaged copies dropped
+	case c.Saves(able) && !a.l.rescue.Carried(): // or a planner would have the salvaged copies dropped
 		return wire.ServesWrites
 	case a.l.saved >= a.l.serving.LastWrite():
 		return wire.ServesReads
@@ -110,7 +110,7 @@ func (h *Host) Strays() []wire.Stray {
 		if r.phase == running && r.election.Leader() == 0 && h.now-r.election.LeaderlessSince() > strayAfter {
 			self := r.state.Config.Member(r.ID())
 			votes := self != nil && self.Role != cluster.Learner && r.voice.doubt&blankBit == 0
-			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.salvage.homeless, History: new(r.state.Config.History())})
+			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.rescue.Homeless(), History: new(r.state.Config.History())})
 		}
 	}
 	return strays

@@ -38,7 +38,7 @@ func (g groupView) Attest(bucket wire.Bucket) (wire.Attestation, bool) {
 	r, c := g.r, &g.r.state.Config
 	self, s := c.Member(r.ID()), r.summary()
 	if r.voice.doubt != 0 || r.state.Hollow || r.host.Inquiry.Checking || self == nil || self.Role != cluster.Voter || c.Joint() || c.Savers(cluster.Incoming) < leastPolledVoters ||
-		s.Membership > r.Applied() || int(bucket) >= len(s.Written) || amongThreeDoomed(r) {
+		s.Membership > r.Applied() || int(bucket) >= len(s.Written) || r.rescue.AmongThreeDoomed() {
 		return wire.Attestation{}, false
 	}
 	return wire.Attestation{

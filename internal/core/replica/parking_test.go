@@ -12,7 +12,7 @@ func TestLeadersSleepBeforeAndAfterTheyPark(t *testing.T) {
 			awake++
 		}
 	}
-	if r := w.machines[4].replica(); !isLone(r) || awake > 12 {
+	if r := w.machines[4].replica(); !r.rescue.Lone() || awake > 12 {
 		t.Errorf("awake for %d of 65 lazy ticks: %v", awake, r)
 	}
 }

@@ -46,8 +46,6 @@ func (l *leader) answerSaved() {
 			}
 		}
 	}
-	if l.kept < l.saved {
-		advanceKept(l)
-	}
-	l.serving.Saved(l.kept)
+	l.rescue.AdvanceKept(l.saved)
+	l.serving.Saved(l.rescue.Kept())
 }

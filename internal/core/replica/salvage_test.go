@@ -48,7 +48,7 @@ func TestDoomedReplicasSleepWhileAVoterStays(t *testing.T) {
 	for range 100 {
 		w.run(lazyInterval)
 		for _, m := range w.machines[:4] {
-			if r := m.replica(); !imperilled(r) {
+			if r := m.replica(); !r.rescue.Imperilled() {
 				t.Fatalf("not imperilled: %v", r)
 			} else if r.activity != quiesced {
 				awake++

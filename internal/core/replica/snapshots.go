@@ -58,7 +58,7 @@ func (l *leader) orderSnapshots() {
 				own.Urgency.Safe = min(own.Urgency.Safe, cluster.ReplicationFactor-1) // writes wait for it, so it is a repair
 			}
 			own.Replica, own.MinIndex = f.ID, max(f.Move.Least(), f.Match, l.r.log.prevIndex)
-			if awaitedCopies(l).Has(i) {
+			if l.rescue.AwaitedCopies().Has(i) {
 				own.Applied = l.r.Applied()
 			}
 			l.r.host.Out.Control(f.Peer.Contact(), &own)

@@ -125,8 +125,7 @@ func (run *run) onLoaded(entries []*raftpb.Entry) {
 				r.leader.feed(f)
 			}
 		}
-		sendSequels(r.leader)
-		r.sparing.feed.send(r)
+		r.leader.rescue.Flush()
 		s.open, s.entries = nil, nil
 	}
 }
@@ -158,7 +157,10 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 	} else {
 		var spooled uint64
 		lagging, spooled = r.leader.replication.WantedFrom()
-		keep = min(r.sparing.feed.lower(r, keep), spooled)
+		keep = min(keep, spooled)
+		if !r.host.replication.Cramped {
+			keep = r.leader.rescue.KeepForSpare(keep)
+		}
 	}
 	if !r.host.replication.Cramped && r.Unreadable() {
 		keep = min(keep, r.log.prevIndex) // it can give no snapshot, and the only sound rows may be a laggard's

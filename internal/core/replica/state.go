@@ -2,6 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -82,4 +85,22 @@ func laterHardState(a, b disk.HardState) disk.HardState {
 	}
 	a.Commit = commit
 	return a
+}
+
+// tail is the unapplied entries of a log. They are stored as part of the state, so no crash parts them from its rows.
+type tail []*raftpb.Entry
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (t tail) MarshalBinary() ([]byte, error) {
+	if len(t) == 0 {
+		return nil, nil // so that the field is left out
+	}
+	return wire.AppendEntries(nil, t), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (t *tail) UnmarshalBinary(b []byte) error {
+	r := codec.NewReader(slices.Clone(b))
+	*t = wire.ReadEntries(&r)
+	return r.Err()
 }

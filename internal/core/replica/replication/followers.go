@@ -109,6 +109,9 @@ func (l *Leader) keepsUp(f *Follower) bool {
 		f.Match >= l.first && f.Match+maxLag >= l.last && !l.overdue(f)
 }
 
+// Last returns the index of the latest proposal.
+func (l *Leader) Last() uint64 { return l.last }
+
 // HasAll reports whether a follower has acknowledged every entry that has been proposed.
 func (l *Leader) HasAll(f *Follower) bool { return f.Match >= l.last }
 

@@ -1,4 +1,4 @@
-package replica
+package rescue
 
 import (
 	"slices"
@@ -11,7 +11,7 @@ import (
 
 // A move takes several rounds of agreement, and a salvage none. So leaders may be at work throughout a notice, and yet
 // reach only some of their shards. A doomed node sees that coming by their pace so far, and then says so in its offers,
-// and seeks heirs in other cells too.
+// and seeks destinations in other cells too.
 
 // backlog follows the number of a node's replicas whose shards have no member that outlasts it.
 type backlog struct {
@@ -22,33 +22,37 @@ type backlog struct {
 	late bool
 }
 
-// measure leaves the leaders a quarter of the notice to show their pace. That begins again whenever they get twice the refuges.
-func (b *backlog) measure(h *Host) {
+// MeasureBacklog is for each upkeep. It leaves the leaders a quarter of the notice
+// to show their pace. That begins again whenever they get twice the refuges.
+func (n *Node) MeasureBacklog() {
 	left, refuges := 0, 0
-	if h.self().Doomed() {
-		for _, r := range h.ordered {
-			if r.phase == running && endsWithNode(r) {
+	if n.self().Doomed() {
+		for i := range n.shards.Len() {
+			s := n.shards.RescueAt(i)
+			if s.group.Running() && s.endsWithNode() {
 				left++
 			}
 		}
-		for _, p := range h.Roster.Known() {
-			if isRefuge(h, p) {
+		for _, p := range n.roster.Known() {
+			if n.isRefuge(p) {
 				refuges++
 			}
 		}
 	}
+	b := &n.backlog
 	if left == 0 || b.peak == 0 || refuges >= max(2*b.refuges, 1) {
-		*b = backlog{refuges: refuges, since: h.now}
+		*b = backlog{refuges: refuges, since: n.now}
 	}
 	b.peak = max(b.peak, left)
-	spent, remains := h.now-b.since, h.self().Deadline.Sub(h.time)-parkAhead
+	spent, remains := n.now-b.since, n.self().Deadline.Sub(n.time)-roster.ParkAhead
 	b.late = left > 0 && spent >= max(remains/3, move.OfferTime) && time.Duration(left)*spent > time.Duration(b.peak-left)*remains
 }
 
-func isRefuge(h *Host, p *roster.Peer) bool {
-	return !p.Silent() && p.Horizon().Add(-parkAhead) > h.self().Deadline
+func (n *Node) isRefuge(p *roster.Peer) bool {
+	return !p.Silent() && p.Horizon().Add(-roster.ParkAhead) > n.self().Deadline
 }
 
-func endsWithNode(r *Replica) bool {
-	return imperilled(r) && !slices.ContainsFunc(r.state.Config.Members, func(m cluster.Member) bool { return isRefuge(r.host, r.host.Roster.Get(m.Node)) })
+func (s *Shard) endsWithNode() bool {
+	onRefuge := func(m cluster.Member) bool { return s.node.isRefuge(s.node.roster.Get(m.Node)) }
+	return s.Imperilled() && !slices.ContainsFunc(s.config.Members, onRefuge)
 }
