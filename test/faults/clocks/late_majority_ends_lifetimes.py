@@ -5,10 +5,7 @@ A Valkey goes down and starts with the five, and gets the same lock.
 
 Right: the lock lasts its 30 s, or the five refuse it. Control: all go down together."""
 import ctypes
-import glob
-import uuid
 
-import lib
 from lib import *
 from valkeys import Valkey
 
@@ -33,11 +30,7 @@ def story():
             time.sleep(APART)
     fleet.kill(*last, "gateway")
 
-    for mark in glob.glob("/dev/shm/*/*"):
-        os.remove(mark)
-    with open(fleet.path("boot_id"), "w") as boot:
-        boot.write(f"{uuid.uuid4()}\n")
-    mount("--bind", boot.name, "/proc/sys/kernel/random/boot_id")
+    reboot()
     fleet.seeds = fleet.addresses(first)
     for name in first:
         fleet.restart(name)

@@ -4,8 +4,6 @@
 Right: the shards serve, since all their voters are back.
 Control: 70 s pass before the power fails, so that the planner gives the dead up.
 """
-import glob
-
 from lib import *
 
 
@@ -23,8 +21,7 @@ def story():
     last = fleet.awake()
     fleet.seeds = fleet.addresses(last)
     fleet.kill(*last)
-    for mark in glob.glob("/dev/shm/*/*"):
-        os.remove(mark)
+    reboot()
     for name in last:
         fleet.restart(name)
     expect_saved(fleet.gateway(), saved, 40, "after the power loss")
