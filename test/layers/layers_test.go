@@ -93,6 +93,7 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 	}
 	eachFile(t, "base", check)
 	eachFile(t, "core", check)
+	eachFile(t, "redis/keyspace", check)
 	eachFile(t, "redis/txn", check)
 	eachFile(t, "redis/conn", check)
 	eachFile(t, "redis/pubsub", check)
@@ -106,7 +107,7 @@ func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
 		t.Fatalf("go list gave %q: %v", list, err)
 	}
 	allowed := []string{
-		"base/", "core/router/", "redis/command/", "redis/geo/", "redis/rdb/", "redis/resp/", "redis/scripting/", "redis/txn/",
+		"base/", "core/router/", "redis/command/", "redis/geo/", "redis/keyspace/", "redis/rdb/", "redis/resp/", "redis/scripting/", "redis/txn/",
 		"driver/credentials/", "driver/dispatch/", "driver/loop/", "driver/poller/", "driver/threads/", "driver/transport/",
 	}
 	for path := range strings.FieldsSeq(string(list)) {

@@ -38,7 +38,7 @@ func TestWorkerMutants(t *testing.T) {
 		test, prints string
 		edit         edit
 	}{
-		"a write that is repeated with another token": {inOrder, "it got", edit{"redis/command/once.go", "	if h.exists() {\n", "	if h.exists() && !o.hidden() {\n"}},
+		"a write that is repeated with another token": {inOrder, "it got", edit{"redis/command/once.go", "	if h.Exists() {\n", "	if h.Exists() && !o.hidden() {\n"}},
 		"a read that is repeated behind a later write": {"^TestARepeatedReadSeesNoWriteBehindIt$", "at format 7",
 			edit{"redis/conn/workers.go", "case o.write && hasPatientRead:", "case false:"}},
 		"a read that travels as a write without a token": {"^TestARepeatedReadSeesNoWriteBehindIt$", "at format 8",
@@ -50,10 +50,10 @@ func TestWorkerMutants(t *testing.T) {
 		"a pause behind a read that goes unseen": {beforePause, "it has landed", edit{"redis/conn/input.go", "|| p.now-in.lentAt >", "|| a.At-in.lentAt >"}},
 		"a pause within a turn that goes unseen": {beforePause, "it has landed", edit{"redis/conn/pauses.go", "p.now-began <= p.shared.WriteHold", "began <= p.now"}},
 		"a resend that is taken for a new write": {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
-		"an expired token that does not count":   {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.record = h.stored", ""}},
+		"an expired token that does not count":   {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored", ""}},
 		"a horizon that leaps over an outage": {longStall, "UNKNOWN",
 			edit{"redis/command/horizon.go", "z.movedAt.Add(-HiddenTokenLife)", "x.Now.Add(-HiddenTokenLife)"}},
-		"a half that inherits no horizon":                {swept, "before splits got", edit{"redis/command/divide.go", ", horizonName)", ")"}},
+		"a half that inherits no horizon":                {swept, "before splits got", edit{"redis/command/upkeep.go", ", horizonName)", ")"}},
 		"a shard that takes a swept token for new":       {swept, "the count is $2", edit{"redis/command/horizon.go", "return h, admitToken(x, &h)", "return h, nil"}},
 		"a transaction that takes a swept token for new": {swept, "the count is $2", edit{"redis/command/fetch.go", "err = admitToken(x, &h)", ""}},
 	} {

@@ -20,7 +20,7 @@ func TestRangeMutants(t *testing.T) {
 		"the lower half answers for the whole": {simulated(scans, "do not tile"),
 			edit{"base/cluster/map.go", "|| r == hashes", "|| r.First == hashes.First"}},
 		"a scan goes on in the lower half": {catcher{"redis/command", everywhere, "a scan of"},
-			edit{keyspace, "At(max(rowHash(from), shard.First))", "At(shard.First)"}},
+			edit{keyspace, "At(max(keyspace.RowHash(from), shard.First))", "At(shard.First)"}},
 		"a count keeps its steps from before a split": {catcher{"redis/command", everywhere, "census"},
 			edit{keyspace, "own[db].Keys += v", "total[db].Keys += v"}},
 		"a batch fails for a split": {simulated(work, "has split"),

@@ -13,11 +13,11 @@ func TestScriptMutants(t *testing.T) {
 		caughtBy string
 		edit
 	}{
-		"changes that are staged though their keys have changed": {"a shard miscounts its bytes", edit{requireFile, "err != nil || x.Unsure || !bytes.Equal(x.out[start:], held) {", "!x.Writable && !bytes.Equal(x.out[start:], held) {"}},
+		"changes that are staged though their keys have changed": {"a shard miscounts its bytes", edit{requireFile, "err != nil || x.Unsure || !bytes.Equal(x.Out[start:], held) {", "!x.Writable && !bytes.Equal(x.Out[start:], held) {"}},
 		"changes that are staged without locks":                  {slipped + "|a shard miscounts its bytes", edit{requireFile, "if x.Writable {", "if x.Writable && version == 0 {"}},
 		"a script that only reads and is not checked":            {slipped, edit{stageFile, "\t\tc.conclude(r.Replies, r)\n\tcase", "clear(c.visits)\nc.conclude(r.Replies, r)\ncase"}},
 		"a new collection that keeps its pending stamp":          {slipped, edit{"redis/command/restamp.go", "binary.BigEndian.PutUint64(id, x.Stamp)", ""}},
-		"a strayed script whose writes are kept":                 {notSerializable, edit{"redis/command/evaluator.go", "\t\tx.undo(start)\n", "if x.out = x.out[:0]; !errors.Is(err, errStrayed) {\nx.undo(start)\n}\n"}},
+		"a strayed script whose writes are kept":                 {notSerializable, edit{"redis/command/evaluator.go", "\t\tx.Undo(start)\n", "if x.Out = x.Out[:0]; !errors.Is(err, keyspace.ErrStrayed) {\nx.Undo(start)\n}\n"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

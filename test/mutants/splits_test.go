@@ -4,7 +4,7 @@ import "testing"
 
 func TestSplitMutants(t *testing.T) {
 	t.Parallel()
-	const split, halves, dividing, divide = "core/replica/split.go", "core/replica/serve/halves.go", "core/replica/serve/dividing.go", "redis/command/divide.go"
+	const split, halves, dividing, divide = "core/replica/split.go", "core/replica/serve/halves.go", "core/replica/serve/dividing.go", "redis/keyspace/divide.go"
 	const repeat, crash, counted = "TestARepeatIsAnsweredByTheShardThatHadIt", "TestAChildSurvivesACrashBeforeItsFirstCheckpoint", "TestTheHalvesAreCountedWhileWritesGoOn"
 	swept := func(prints string) catcher {
 		return catcher{"redis/command", "^TestEachHalfSweepsItsOwnCollectionsAndAlarms$", prints}
@@ -78,11 +78,11 @@ func TestSplitMutants(t *testing.T) {
 		"a parent keeps the child's recent rows": {simulated(repeat, "two owners"),
 			edit{halves, "= s.recent.Top.Within(s.span), ", "= s.recent.Top, "}},
 		"the garbage queue stays with the parent": {swept("leaks"),
-			edit{divide, "case h.class == garbageRows &&", "case false &&"}},
+			edit{divide, "case h.Class == GarbageRows &&", "case false &&"}},
 		"the alarms stay with the parent": {swept("leaks"),
-			edit{divide, "case h.class == stagedRows &&", "case false &&"}},
+			edit{divide, "case h.Class == StagedRows &&", "case false &&"}},
 		"a parent sweeps its child's rows": {swept("the other's row"),
-			edit{"redis/command/sweep.go", "if !x.Span.Contains(span.Lo) {", "if false {"}},
+			edit{"redis/keyspace/sweep.go", "if !x.Span.Contains(span.Lo) {", "if false {"}},
 		"a copy has the other half's deleted rows": {catcher{"driver/store", "^TestHalvesKeepTheirOwnRows", "which are not its"},
 			edit{"driver/store/transfer.go", "(v.clipped || ", "("}},
 	} {

@@ -22,7 +22,7 @@ func TestIgnoredFailureMutants(t *testing.T) {
 		"locks that take no memory": {catcher{"core/replica", "^TestLocksCount", "do not fit together"},
 			edit{"core/replica/serve/admit.go", "txns.LoggedBytes(p.Locks, p.Commit), txns.HeldBytes(p.Locks, p.Commit)", "len(p.Commit), txns.HeldBytes(nil, p.Commit)"}},
 		"a commit that is held to the limits": {catcher{"redis/command", "^TestACommitIsHeldToNoLimit$", "exceeds the limit"},
-			edit{"redis/command/staged.go", "x.admitted = true", "x.admitted = false"}},
+			edit{"redis/command/staged.go", "x.Admitted = true", "x.Admitted = false"}},
 		"alarms that count as they are staged": {catcher{"redis/command", "^TestWhatIsPreparedCommits", "the commit wrote"},
 			edit{"redis/command/staged.go", "growth+unstagedGrowth(c)", "growth"}},
 	} {

@@ -15,6 +15,7 @@ const (
 
 	recallFile                        = "redis/txn/recall.go"
 	rulesFile, attemptFile, shareFile = "core/replica/txns/rules.go", "redis/txn/attempt.go", "redis/command/share.go"
+	locksFile                         = "redis/keyspace/crossshard.go"
 )
 
 // transactionMutants are bugs in transactions across shards. The seeds must catch each, unless it names a directed test.
@@ -24,13 +25,13 @@ var transactionMutants = []struct {
 }{
 	// Locking.
 	{"a write that ignores locks", "", notSerializable, []edit{
-		{shareFile, "if x.Locks == nil || !x.lockedOut(row) {", "if x.Locks == nil || !x.lockedOut(row) || (x.Writable && x.sharing == nil) {"},
+		{locksFile, "if x.Locks == nil || !x.LockedOut(row) {", "if x.Locks == nil || !x.LockedOut(row) || (x.Writable && x.CrossShard == nil) {"},
 	}},
 	{"a read that ignores locks", "", notSerializable, []edit{
-		{shareFile, "if x.Locks == nil || !x.lockedOut(row) {", "if x.Locks == nil || !x.lockedOut(row) || !x.Writable {"},
+		{locksFile, "if x.Locks == nil || !x.LockedOut(row) {", "if x.Locks == nil || !x.LockedOut(row) || !x.Writable {"},
 	}},
 	{"no lock on an absent key", "", notSerializable, []edit{
-		{shareFile, "\t\tprepared.Locks = append(prepared.Locks, []byte(row))\n", "if s.heads[row] != 0 {\nprepared.Locks = append(prepared.Locks, []byte(row))\n}\n"},
+		{shareFile, "\t\tprepared.Locks = append(prepared.Locks, []byte(row))\n", "if s.Versions[row] != 0 {\nprepared.Locks = append(prepared.Locks, []byte(row))\n}\n"},
 	}},
 	{"no locks in a shard that is only read", "", notSerializable, []edit{
 		{shareFile, "\t\tx.Prepared = prepared\n", "if x.Prepared = prepared; s.staged == nil && !s.fetched {\nprepared.Locks = nil\n}\n"},
@@ -52,7 +53,7 @@ var transactionMutants = []struct {
 		{"core/replica/serve/writes.go", "call.Owner = txns.Owner(q.step.ID)\n", "if call.Owner = txns.Owner(q.step.ID); q.step.Ticket != 0 {\ncall.Locks = nil\n}\n"},
 	}},
 	{"a plain command on several keys that heeds only the first one's lock", "", notSerializable, []edit{
-		{shareFile, "if x.Locks == nil || !x.lockedOut(row) {", "if x.Locks == nil || !x.lockedOut(row) || (x.sharing == nil && x.Tx.FirstRead() != nil) {"},
+		{locksFile, "if x.Locks == nil || !x.LockedOut(row) {", "if x.Locks == nil || !x.LockedOut(row) || (x.CrossShard == nil && x.Tx.FirstRead() != nil) {"},
 	}},
 
 	// Tickets, on which no answer depends.

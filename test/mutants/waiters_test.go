@@ -17,7 +17,7 @@ var waiterMutants = []struct {
 	{"an unsubscribe that awaits no message", "missed a message", edit{"redis/pubsub/feed.go", "|| f.Heard < f.savedAfter", ""}},
 	{"a subscription that is confirmed unsaved", "missed a message", edit{"redis/pubsub/change.go", "sub.moving > 0 ||", ""}},
 	{"a message that names no earlier one", "closed a connection", edit{"redis/command/exchange.go", "previous.with(l, b.latest)", "previous.with(l, 0)"}},
-	{"an exchange that takes a parcel twice", "events did not come once", edit{"redis/command/parcels.go", "decodeIntake(had.payload)", "decodeIntake(nil)"}},
+	{"an exchange that takes a parcel twice", "events did not come once", edit{"redis/command/parcels.go", "decodeIntake(had.Payload)", "decodeIntake(nil)"}},
 	{"a parcel that is never sent again", "events did not come once", edit{"core/replica/serve/outbox.go", "w.resendAt = f.now + w.pause", "w.resendAt = f.now + time.Hour"}},
 	{"events that are forgotten before their receipt", "events did not come once", edit{"core/replica/serve/outbox.go", "{Forwarded: w.received, Events:", "{Forwarded: w.leader.last, Events:"}},
 	{"an alarm that is not set again", "told of late", edit{"redis/command/alarms.go", "if due != 0 && EventKinds", "if false && EventKinds"}},

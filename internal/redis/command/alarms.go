@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // An alarm is a head at its shard's first hash, named by a time, a stamp and a key's row. A key gets one only if its
@@ -17,96 +18,87 @@ const (
 	longestAlarm = 24 * time.Hour
 	// alarmLife is when one that nobody has looked at becomes ordinary garbage, and snooze when a key that could not go is tried again.
 	alarmLife, snooze = time.Hour, 100 * time.Millisecond
-
-	alarmKeyOffset = 1 + 8 + idLen
 )
 
 func alarmName(at cluster.Millis) []byte {
-	return binary.BigEndian.AppendUint64([]byte{ofAlarm}, uint64(at))
+	return binary.BigEndian.AppendUint64([]byte{keyspace.OfAlarm}, uint64(at))
 }
 
 func alarmTime(name []byte) cluster.Millis { return cluster.Millis(binary.BigEndian.Uint64(name[1:])) }
 
 // alarmDue returns when a key or one of its fields expires, or zero.
-func (rec *record) alarmDue() cluster.Millis {
-	switch rec.kind {
-	case absent:
+func alarmDue(rec *keyspace.Record) cluster.Millis {
+	switch rec.Kind {
+	case keyspace.Absent:
 		return 0
-	case timedHash:
-		s, _ := rec.decodeShape()
-		return cluster.Earliest(rec.expiry, s.due)
+	case keyspace.TimedHash:
+		s, _ := rec.DecodeShape()
+		return cluster.Earliest(rec.Expiry, s.Due)
 	}
-	return rec.expiry
+	return rec.Expiry
 }
 
-func alarmHead(x *request, at cluster.Millis, id ownerID, keyRow []byte) head {
-	return head{hash: rowHash(x.Span.Lo), class: stagedRows, name: append(append(alarmName(at), id[:]...), keyRow...)}
+func alarmHead(x *request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) keyspace.Head {
+	return keyspace.Head{Hash: keyspace.RowHash(x.Span.Lo), Class: keyspace.StagedRows, Name: append(append(alarmName(at), id[:]...), keyRow...)}
 }
 
-func removeAlarm(x *request, alarm head) {
-	if x.read(&alarm) == nil && alarm.size > 0 {
-		x.removeHead(&alarm)
+func removeAlarm(x *request, alarm keyspace.Head) {
+	if x.ReadHead(&alarm) == nil && alarm.Size > 0 {
+		x.RemoveHead(&alarm)
 	}
 }
 
 // setAlarm stores one. A write's has a new id, and so needs no read. The sweep's have none, so that a key's alarms merge.
-func setAlarm(x *request, at cluster.Millis, id ownerID, keyRow []byte) {
+func setAlarm(x *request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) {
 	at = min(at, x.Now.Add(longestAlarm))
 	h := alarmHead(x, at, id, keyRow)
-	if id == (ownerID{}) && x.read(&h) != nil {
+	if id == (keyspace.OwnerID{}) && x.ReadHead(&h) != nil {
 		return
 	}
-	h.kind, h.expiry = stringKind, at.Add(alarmLife)
-	if key := parseHead(keyRow); key.isBell() {
-		h.expiry = at.Add(bellLife)
+	h.Kind, h.Expiry = keyspace.StringKind, at.Add(alarmLife)
+	if key := keyspace.ParseHead(keyRow); isBell(&key) {
+		h.Expiry = at.Add(bellLife)
 	}
-	putExcused(x, &h)
+	x.PutExcused(&h)
 	x.Alarm = cluster.Earliest(x.Alarm, at)
-}
-
-// putExcused stores a head that a full machine takes too, since it must not refuse lifetimes.
-func putExcused(x *request, h *head) {
-	added, stored := x.AddedBytes, x.StoredBytes
-	x.putHead(h)
-	x.ExcusedBytes, x.StoredBytes = x.ExcusedBytes+x.AddedBytes-added, stored
 }
 
 // findAlarmed is FindGarbage for the keys whose alarms are due. It sets Alarm to the time of the next.
 func findAlarmed(x *request, s eval.Search, limit int) (f eval.Findings) {
-	first, from := rowHash(x.Span.Lo), s.From
+	first, from := keyspace.RowHash(x.Span.Lo), s.From
 	if from == nil {
-		from = appendRowKey(nil, first, stagedRows, alarmName(s.Alarms))
+		from = keyspace.AppendRowKey(nil, first, keyspace.StagedRows, alarmName(s.Alarms))
 	}
-	later := appendRowKey(nil, first, stagedRows, alarmName(x.Now+1))
-	f.Next = x.walk(from, later, limit, func(h *head) {
-		f.Garbage = append(f.Garbage, eval.Garbage{Row: bytes.Clone(h.name[alarmKeyOffset:]), Alarm: h.appendKey(nil)})
+	later := keyspace.AppendRowKey(nil, first, keyspace.StagedRows, alarmName(x.Now+1))
+	f.Next = x.Walk(from, later, limit, func(h *keyspace.Head) {
+		f.Garbage = append(f.Garbage, eval.Garbage{Row: bytes.Clone(h.Name[keyspace.AlarmKeyOffset:]), Alarm: h.AppendKey(nil)})
 	})
 	if f.Next == nil {
-		rest := x.walk(later, appendRowKey(nil, first, stagedRows, []byte{ofAlarm + 1}), 1, func(h *head) { f.Next = h.appendKey(nil) })
+		rest := x.Walk(later, keyspace.AppendRowKey(nil, first, keyspace.StagedRows, []byte{keyspace.OfAlarm + 1}), 1, func(h *keyspace.Head) { f.Next = h.AppendKey(nil) })
 		if f.Next == nil {
 			f.Next = rest
 		}
 	}
 	if f.Next != nil {
-		x.Alarm = alarmTime(f.Next[nameOffset:])
+		x.Alarm = alarmTime(f.Next[keyspace.NameOffset:])
 	}
 	return f
 }
 
 // resetAlarm removes the alarm by which some garbage was found, and sets the next if the key still needs one.
 func resetAlarm(x *request, g *eval.Garbage) {
-	removeAlarm(x, parseHead(g.Alarm))
+	removeAlarm(x, keyspace.ParseHead(g.Alarm))
 	if !x.Span.Contains(g.Row) {
 		return // it went with a split
 	}
-	key, due := parseHead(g.Row), x.Now
-	if !x.lockedOut(g.Row) && x.read(&key) == nil {
-		if due = key.stored.alarmDue(); key.isBell() {
+	key, due := keyspace.ParseHead(g.Row), x.Now
+	if !x.LockedOut(g.Row) && x.ReadHead(&key) == nil {
+		if due = alarmDue(&key.Stored); isBell(&key) {
 			judgeBell(x, &key)
 			return
 		}
 	}
-	if due != 0 && EventKinds(x.Notify)&expiredEvents != 0 || key.isBell() {
-		setAlarm(x, max(due, x.Now.Add(snooze)), ownerID{}, g.Row)
+	if due != 0 && EventKinds(x.Notify)&expiredEvents != 0 || isBell(&key) {
+		setAlarm(x, max(due, x.Now.Add(snooze)), keyspace.OwnerID{}, g.Row)
 	}
 }

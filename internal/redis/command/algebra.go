@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -35,7 +36,7 @@ const resultWork = 2
 const resultBytes, operandBytes = 128, 512
 
 type operand struct {
-	*collection
+	*keyspace.Collection
 	weight float64
 }
 
@@ -47,7 +48,7 @@ type result struct {
 // algebra is one such command. Members of a plain set have the score one.
 type algebra struct {
 	operation
-	family     kind
+	family     keyspace.Kind
 	operands   []operand
 	aggregate  func(a, b float64) float64
 	limit      int64 // of members, unless zero
@@ -65,48 +66,48 @@ func sum(a, b float64) float64 { return notNaN(a + b) }
 
 func (a *algebra) open(x *request, keys Args) error {
 	for _, key := range keys {
-		h, err := x.load(key)
+		h, err := x.Load(key)
 		if err != nil {
 			return err
 		}
-		family := cmp.Or(h.kind.family(), a.family)
-		if family != setKind && family != a.family {
-			return errWrongType
+		family := cmp.Or(h.Kind.Family(), a.family)
+		if family != keyspace.SetKind && family != a.family {
+			return keyspace.ErrWrongType
 		}
-		x.held += operandBytes + h.size
-		a.operands = append(a.operands, operand{x.collectionOf(&h, family), 1})
+		x.Held += operandBytes + h.Size
+		a.operands = append(a.operands, operand{x.CollectionOf(&h, family), 1})
 	}
 	return nil
 }
 
 func (o operand) lookup(name []byte) (float64, bool) {
-	if o.family == setKind {
-		_, ok := o.get(name)
+	if o.Family == keyspace.SetKind {
+		_, ok := o.Get(name)
 		return o.weight, ok
 	}
-	s, ok := o.score(name)
-	return o.weight * s.float(), ok
+	s, ok := o.Score(name)
+	return o.weight * s.Float(), ok
 }
 
 func (o operand) visit(each func(name []byte, score float64) bool) {
-	o.scan(func(_ uint32, name, value []byte) bool {
-		if o.family == setKind {
+	o.Scan(func(_ uint32, name, value []byte) bool {
+		if o.Family == keyspace.SetKind {
 			return each(name, o.weight)
 		}
-		return each(name, notNaN(o.weight*scoreOf(value).float()))
+		return each(name, notNaN(o.weight*keyspace.ScoreOf(value).Float()))
 	})
 }
 
 // compute reads all of every operand for a union, and otherwise all of only one.
 func (a *algebra) compute(x *request) (results []result, err error) {
 	if a.operation != difference {
-		slices.SortStableFunc(a.operands, func(p, q operand) int { return cmp.Compare(p.len(), q.len()) })
+		slices.SortStableFunc(a.operands, func(p, q operand) int { return cmp.Compare(p.Len(), q.Len()) })
 	}
 	size := 0
 	keep := func(name []byte, score float64) bool {
 		results, size = append(results, result{bytes.Clone(name), score}), size+len(name)
-		x.work, x.held = x.work+resultWork, x.held+resultBytes+2*len(name)
-		return int64(len(results)) != a.limit && x.holding(size) == nil
+		x.Work, x.Held = x.Work+resultWork, x.Held+resultBytes+2*len(name)
+		return int64(len(results)) != a.limit && x.Holding(size) == nil
 	}
 	if a.operation == union {
 		index := map[string]int{}
@@ -119,7 +120,7 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 				index[string(name)] = len(results)
 				return keep(name, score)
 			})
-			if x.work += 1 + len(o.inline)/16; x.exceeded() != nil {
+			if x.Work += 1 + len(o.Inline)/16; x.Exceeded() != nil {
 				break
 			}
 		}
@@ -127,7 +128,7 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 		a.operands[0].visit(func(name []byte, score float64) bool {
 			for _, o := range a.operands[1:] {
 				other, ok := o.lookup(name)
-				if err := x.exceeded(); err != nil || ok != (a.operation == intersection) {
+				if err := x.Exceeded(); err != nil || ok != (a.operation == intersection) {
 					return err == nil
 				}
 				if ok {
@@ -138,7 +139,7 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 		})
 	}
 	for _, o := range a.operands {
-		err = cmp.Or(err, o.err())
+		err = cmp.Or(err, o.Err())
 	}
 	return results, err
 }
@@ -151,41 +152,41 @@ func (a *algebra) finish(x *request, to outcome, destination []byte) error {
 		return err
 	case to == counted:
 		return x.integer(int64(len(results)))
-	case a.family == sortedSetKind:
+	case a.family == keyspace.SortedSetKind:
 		items := make(Args, len(results))
 		for i, r := range results {
-			items[i] = toScore(r.score).item(r.name)
+			items[i] = keyspace.ToScore(r.score).Item(r.name)
 		}
 		if slices.SortFunc(items, bytes.Compare); to == stored {
 			return x.storeSorted(destination, items)
 		}
 		x.startPairs(len(items), a.withScores)
 		for _, item := range items {
-			x.pair(sortedSetKind, scored(item), a.withScores)
+			x.pair(keyspace.SortedSetKind, scored(item), a.withScores)
 		}
 		return nil
 	case to == listed:
-		x.out = x.proto.AppendSet(x.out, len(results))
+		x.Out = x.proto.AppendSet(x.Out, len(results))
 		for _, r := range results {
 			_ = x.bulk(r.name)
 		}
 		return nil
 	}
-	c, err := x.create(destination, setKind)
+	c, err := x.Create(destination, keyspace.SetKind)
 	for i := 0; err == nil && i < len(results); i++ {
-		_, err = c.set(results[i].name, nil)
+		_, err = c.Set(results[i].name, nil)
 	}
 	if err != nil {
 		return err
 	}
 	_ = x.integer(int64(len(results)))
-	return c.commit()
+	return c.Commit()
 }
 
 // combineSets returns SUNION and its kin, but for SINTERCARD.
 func combineSets(op operation, to outcome) func(*request, Args) error {
 	return func(x *request, args Args) error {
-		a, keys := algebra{operation: op, family: setKind, aggregate: sum}, args[1:]
+		a, keys := algebra{operation: op, family: keyspace.SetKind, aggregate: sum}, args[1:]
 		if to == stored {
 			keys = keys[1:]
 		}
@@ -204,7 +205,7 @@ func sintercard(x *request, args Args) error {
 	if n > int64(len(args)-2) {
 		return Errorf("Number of keys can't be greater than number of args")
 	}
-	a := algebra{operation: intersection, family: setKind, aggregate: sum}
+	a := algebra{operation: intersection, family: keyspace.SetKind, aggregate: sum}
 	if err := a.parseOptions(x, args[2+n:], counted); err != nil {
 		return err
 	}
@@ -230,7 +231,7 @@ func combineSorted(name string, op operation, to outcome) func(*request, Args) e
 		case n >= int64(len(rest)):
 			return ErrSyntax
 		}
-		a := algebra{operation: op, family: sortedSetKind, aggregate: sum}
+		a := algebra{operation: op, family: keyspace.SortedSetKind, aggregate: sum}
 		if err := a.open(x, rest[1:1+n]); err != nil {
 			return err
 		}

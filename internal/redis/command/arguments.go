@@ -76,7 +76,7 @@ func (x *request) parseLooseScore(text []byte) (float64, bool) {
 	if len(text) == 0 {
 		return 0, true
 	}
-	if len(text) >= floatMaxText || bytes.ContainsAny(text, "xX_") || x.exceeded() != nil {
+	if len(text) >= floatMaxText || bytes.ContainsAny(text, "xX_") || x.Exceeded() != nil {
 		return 0, false
 	}
 	f, err := parseDouble(text)
@@ -106,6 +106,6 @@ func (x *request) payForNumber(text []byte, f float64) {
 	const leastQuick, slowWork, bytesPerWork = 1e-300, 20, 16
 	rounded := (f == 0 || math.IsInf(f, 0)) && bytes.ContainsAny(text, "eE")
 	if len(text) > quickBytes || rounded || (f != 0 && math.Abs(f) < leastQuick) {
-		x.work += slowWork + len(text)/bytesPerWork
+		x.Work += slowWork + len(text)/bytesPerWork
 	}
 }

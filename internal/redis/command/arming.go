@@ -1,52 +1,47 @@
 package command
 
 import (
-	"bytes"
-
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // Keys have no alarms from a time when expiry events were off, or their shard followed another server. When such a time ends,
 // the shard is armed: a head joins the queue of deleted collections, and the sweep gives each key its alarm before that head goes.
 // Its payload is the row to go on from.
 
-var armingName = []byte("arm")
-
-func (h *head) isArming() bool { return h.class == garbageRows && bytes.Equal(h.name, armingName) }
-
 // beginArming does so from the first key, if some kinds of events need it.
 func beginArming(x *request, kinds EventKinds) error {
 	if kinds&expiredEvents == 0 || x.Keys == 0 {
 		return nil
 	}
-	h := head{hash: rowHash(x.Span.Lo), class: garbageRows, name: armingName}
-	err := x.read(&h)
+	h := keyspace.Head{Hash: keyspace.RowHash(x.Span.Lo), Class: keyspace.GarbageRows, Name: keyspace.ArmingName}
+	err := x.ReadHead(&h)
 	if err == nil {
-		h.payload, x.Dead = nil, true
-		putExcused(x, &h)
+		h.Payload, x.Dead = nil, true
+		x.PutExcused(&h)
 	}
 	return err
 }
 
-// arm takes a step, and reports whether that was the last.
-func (s *sweeper) arm(h *head) (done bool) {
-	x := s.x
-	if EventKinds(x.Notify)&expiredEvents == 0 || h.hash != rowHash(x.Span.Lo) { // as after a split that was given up
+// Arm takes a step, and reports whether that was the last.
+func (k housekeeper) Arm(h keyspace.Head, room int) (done bool) {
+	x := k.x
+	if EventKinds(x.Notify)&expiredEvents == 0 || h.Hash != keyspace.RowHash(x.Span.Lo) { // as after a split that was given up
 		return true
 	}
 	var keys [][]byte
 	var times []cluster.Millis
-	h.payload = x.walk(h.payload, x.Span.Hi, s.room(), func(key *head) {
-		if due := key.stored.alarmDue(); key.class == keyRows && due != 0 {
-			keys, times = append(keys, key.appendKey(nil)), append(times, max(due, x.Now))
+	h.Payload = x.Walk(h.Payload, x.Span.Hi, room, func(key *keyspace.Head) {
+		if due := alarmDue(&key.Stored); key.Class == keyspace.KeyRows && due != 0 {
+			keys, times = append(keys, key.AppendKey(nil)), append(times, max(due, x.Now))
 		}
 	})
 	for i, key := range keys {
-		setAlarm(x, times[i], ownerID{}, key)
+		setAlarm(x, times[i], keyspace.OwnerID{}, key)
 	}
-	if h.payload == nil {
+	if h.Payload == nil {
 		return true
 	}
-	putExcused(x, h)
+	x.PutExcused(&h)
 	return false
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -77,7 +78,7 @@ func runBeside(x *request, args Args) error {
 func (m *image) gaps(room int) (gaps []Gap) {
 	lacking := map[uint64]bool{}
 	for _, miss := range m.misses {
-		g, first := Gap{Span: rows.Span{Lo: miss.Lo}, By: miss.by}, m.shardOf(rowHash(miss.Lo)).first
+		g, first := Gap{Span: rows.Span{Lo: miss.Lo}, By: miss.by}, m.shardOf(keyspace.RowHash(miss.Lo)).first
 		if !g.IsKey() && miss.scanned < 0 && room > 0 {
 			g.Hi, room = miss.Hi, room-len(miss.Lo)-len(miss.Hi)
 		}
@@ -113,7 +114,7 @@ func (b *beside) has(row []byte) bool { return b != nil && b.call.Span.Contains(
 func (b *beside) get(key []byte) ([]byte, bool) {
 	value, ok := b.call.Tx.Get(key)
 	switch b.passOnDeferral(); {
-	case class(key[nameOffset-1]) != memberRows:
+	case keyspace.Class(key[keyspace.NameOffset-1]) != keyspace.MemberRows:
 		if !b.fetched[string(key)] {
 			b.noteUnfetched(key, value)
 		}
@@ -130,7 +131,7 @@ func (b *beside) noteUnfetched(key, head []byte) {
 	if b.image.noteMiss(only(key), -1); b.unfetched == nil {
 		b.unfetched = map[ownerName]bool{}
 	}
-	b.unfetched[ownerName{rowHash(key), shapeIn(head).id}] = true
+	b.unfetched[ownerName{keyspace.RowHash(key), shapeIn(head).ID}] = true
 }
 
 // scan hands out the rows that it passes, as far as they fit, with the span that they fill.
@@ -177,7 +178,7 @@ func (b *beside) fits(size int) bool {
 		b.needed += size
 	}
 	if b.full = b.full || len(b.rows)+size > b.allowance; b.full && missed {
-		b.x.refused = ErrComputedSize
+		b.x.Refused = ErrComputedSize
 	}
 	return !b.full
 }
@@ -189,16 +190,16 @@ func (b *beside) addCollections(v Versions, room int) {
 			return
 		}
 		head, _ := b.call.Tx.Get(row)
-		if s := shapeIn(head); s.allRows() > 0 && s.imageBytes() <= room {
-			if room -= s.imageBytes(); b.x.holding(len(b.rows)+s.imageBytes()) == nil {
-				b.scan(s.id.span(rowHash(row), 0, parts), func(_, _ []byte) bool { return true })
+		if s := shapeIn(head); s.AllRows() > 0 && imageBytes(&s) <= room {
+			if room -= imageBytes(&s); b.x.Holding(len(b.rows)+imageBytes(&s)) == nil {
+				b.scan(s.ID.Span(keyspace.RowHash(row)), func(_, _ []byte) bool { return true })
 			}
 		}
 	}
 }
 
 func ownerOf(memberRow []byte) ownerName {
-	owner := ownerName{rowHash(memberRow), ownerID(memberRow[nameOffset:])}
-	owner.id[idLen-1] = 0
+	owner := ownerName{keyspace.RowHash(memberRow), keyspace.OwnerID(memberRow[keyspace.NameOffset:])}
+	owner.id[keyspace.IDLen-1] = 0
 	return owner
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -47,8 +48,8 @@ func (w *Wait) Body(db DB) []byte {
 
 // blockers parse the commands that may block. They return nil for a call that does not.
 var blockers = map[string]func(Args) (*Block, error){
-	"blpop": blockOnKeys(listKind), "brpop": blockOnKeys(listKind), "bzpopmin": blockOnKeys(sortedSetKind), "bzpopmax": blockOnKeys(sortedSetKind),
-	"blmpop": blockOnCounted(listKind), "bzmpop": blockOnCounted(sortedSetKind), "blmove": blockOnSource, "brpoplpush": blockOnSource,
+	"blpop": blockOnKeys(keyspace.ListKind), "brpop": blockOnKeys(keyspace.ListKind), "bzpopmin": blockOnKeys(keyspace.SortedSetKind), "bzpopmax": blockOnKeys(keyspace.SortedSetKind),
+	"blmpop": blockOnCounted(keyspace.ListKind), "bzmpop": blockOnCounted(keyspace.SortedSetKind), "blmove": blockOnSource, "brpoplpush": blockOnSource,
 	"xread": blockOnStreams, "xreadgroup": blockOnStreams,
 }
 
@@ -65,32 +66,32 @@ func (s *Spec) MayBlock() bool { return s.block != nil }
 
 // ready is "_ready command...", the body of a watch.
 func ready(x *request, args Args) error {
-	start := len(x.out)
+	start := len(x.Out)
 	if Is(args[1], "_ready") {
 		return errMalformed
 	}
 	x.answer(lookup(args[1]), args[1:])
-	if v, err := Reply(x.out[start:]); err != nil {
+	if v, err := Reply(x.Out[start:]); err != nil {
 		x.Ready = wire.MaxTakes
 	} else {
 		x.Ready = int(min(max(v.Int, 0), wire.MaxTakes))
 	}
-	x.out = x.out[:start]
+	x.Out = x.Out[:start]
 	return nil
 }
 
 // countOfType is "_members key type". A key of another type has none, and so wakes nobody.
 func countOfType(x *request, args Args) error {
-	h, err := x.load(args[1])
+	h, err := x.Load(args[1])
 	if err != nil {
 		return err
-	} else if !h.exists() || !Is(args[2], h.kind.String()) {
+	} else if !h.Exists() || !Is(args[2], h.Kind.String()) {
 		return x.integer(0)
 	}
-	return x.integer(int64(x.collectionOf(&h, h.kind.family()).len()))
+	return x.integer(int64(x.CollectionOf(&h, h.Kind.Family()).Len()))
 }
 
-func blockOn(family kind, keys Args, timeout []byte, takes int64) (*Block, error) {
+func blockOn(family keyspace.Kind, keys Args, timeout []byte, takes int64) (*Block, error) {
 	limit, err := parseTimeout(timeout)
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func blockOn(family kind, keys Args, timeout []byte, takes int64) (*Block, error
 }
 
 // blockOnKeys parses "NAME key... timeout".
-func blockOnKeys(family kind) func(Args) (*Block, error) {
+func blockOnKeys(family keyspace.Kind) func(Args) (*Block, error) {
 	return func(args Args) (*Block, error) {
 		b, err := blockOn(family, args[1:len(args)-1], args[len(args)-1], 1)
 		if err == nil && len(b.Waits) > 1 {
@@ -114,7 +115,7 @@ func blockOnKeys(family kind) func(Args) (*Block, error) {
 }
 
 // blockOnCounted parses BLMPOP or BZMPOP.
-func blockOnCounted(family kind) func(Args) (*Block, error) {
+func blockOnCounted(family keyspace.Kind) func(Args) (*Block, error) {
 	return func(args Args) (*Block, error) {
 		keys, _, count, err := parseMultiPop(family, args[1:])
 		if err != nil {
@@ -135,7 +136,7 @@ func blockOnSource(args Args) (*Block, error) {
 			return nil, err
 		}
 	}
-	return blockOn(listKind, args[1:2], args[len(args)-1], 1)
+	return blockOn(keyspace.ListKind, args[1:2], args[len(args)-1], 1)
 }
 
 // parseTimeout reads seconds, and rounds them up to milliseconds.
@@ -180,16 +181,16 @@ func unblocked(run func(*request, Args) error) func(*request, Args) error {
 }
 
 // blockingPop returns BLPOP, BRPOP, BZPOPMIN or BZPOPMAX.
-func blockingPop(family kind, fromLast bool) func(*request, Args) error {
+func blockingPop(family keyspace.Kind, fromLast bool) func(*request, Args) error {
 	return unblocked(removal(func(x *request, args Args) error {
-		return popFirst(x, family, args[1:len(args)-1], func(c *collection) {
-			for _, item := range c.pop(1, fromLast) {
-				if family == listKind {
-					x.out = resp.AppendBulk(resp.AppendArray(x.out, 2), c.name)
+		return popFirst(x, family, args[1:len(args)-1], func(c *keyspace.Collection) {
+			for _, item := range c.Pop(1, fromLast) {
+				if family == keyspace.ListKind {
+					x.Out = resp.AppendBulk(resp.AppendArray(x.Out, 2), c.Name)
 					_ = x.bulk(item)
 				} else {
-					x.out = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(x.out, 3), c.name), item[scoreLen:])
-					_ = x.double(scoreOf(item).float())
+					x.Out = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(x.Out, 3), c.Name), item[keyspace.ScoreLen:])
+					_ = x.double(keyspace.ScoreOf(item).Float())
 				}
 			}
 		})
@@ -197,7 +198,7 @@ func blockingPop(family kind, fromLast bool) func(*request, Args) error {
 }
 
 // blockingMultiPop returns BLMPOP or BZMPOP.
-func blockingMultiPop(family kind) func(*request, Args) error {
+func blockingMultiPop(family keyspace.Kind) func(*request, Args) error {
 	run := removal(multiPop(family))
 	return unblocked(func(x *request, args Args) error { return run(x, args[1:]) })
 }

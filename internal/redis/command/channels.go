@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -82,7 +83,7 @@ func publish(kind TopicKind) func(*request, Args) error {
 }
 
 // ErrTopicSize is the reply to a name that is too long.
-var ErrTopicSize = pastLimit("the name exceeds the limit of %d bytes for a channel, or %d for a pattern", MaxKeyBytes-1, MaxPatternBytes)
+var ErrTopicSize = keyspace.PastLimit("the name exceeds the limit of %d bytes for a channel, or %d for a pattern", MaxKeyBytes-1, MaxPatternBytes)
 
 // Subscribers counts those of some channels, through all gateways.
 func (k Keyspace) Subscribers(kind TopicKind, channels Args) ([]int64, error) {
@@ -143,9 +144,9 @@ func inParallel(n int, do func(i int) error) error {
 // countAudience is "_audience tag kind channel".
 func countAudience(x *request, args Args) error {
 	e := openExchange(x, cluster.Hash(args[1]))
-	a, _ := e.channels.get(slices.Concat(args[2], args[3]))
+	a, _ := e.channels.Get(slices.Concat(args[2], args[3]))
 	_ = x.integer(e.countSurely(a))
-	return cmp.Or(e.err, e.channels.err())
+	return cmp.Or(e.err, e.channels.Err())
 }
 
 // listTopics is "_topics tag kind pattern [all]". An exchange has its share of a reply, or all of one.
@@ -166,7 +167,7 @@ func listTopics(x *request, args Args) error {
 	if bytes.Equal(args[2], []byte{byte(Pattern)}) {
 		e.eachPattern(add)
 	} else {
-		e.channels.scan(func(_ uint32, field, a []byte) bool {
+		e.channels.Scan(func(_ uint32, field, a []byte) bool {
 			name, ofKind := bytes.CutPrefix(field, args[2])
 			return !ofKind || add(name, a)
 		})
@@ -180,6 +181,6 @@ func listTopics(x *request, args Args) error {
 			heard = append(heard, name)
 		}
 	}
-	x.out = resp.AppendCommand(x.out, heard...)
-	return cmp.Or(e.err, e.channels.err())
+	x.Out = resp.AppendCommand(x.Out, heard...)
+	return cmp.Or(e.err, e.channels.Err())
 }

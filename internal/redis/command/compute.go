@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -15,7 +16,7 @@ import (
 const MaxComputedBytes = 12 << 20
 
 // ErrComputedSize is the reply to a transaction past that limit.
-var ErrComputedSize = pastLimit("a script or command on keys of several shards exceeds the limit of %d bytes read or written: give the keys one {tag}", MaxComputedBytes)
+var ErrComputedSize = keyspace.PastLimit("a script or command on keys of several shards exceeds the limit of %d bytes read or written: give the keys one {tag}", MaxComputedBytes)
 
 // Computed is what commands have done on an image.
 type Computed struct {
@@ -54,7 +55,7 @@ type Gap struct {
 }
 
 // Hash returns the position of the gap's rows.
-func (g *Gap) Hash() uint64 { return rowHash(g.Lo) }
+func (g *Gap) Hash() uint64 { return keyspace.RowHash(g.Lo) }
 
 // IsKey reports whether it is a whole key that is missing, which Share.Fetch gets.
 func (g *Gap) IsKey() bool { return isHead(g.Lo) }
@@ -77,9 +78,9 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 		return c, err
 	}
 	r := codec.NewReader(v.Text)
-	for range r.Count(nameOffset) {
+	for range r.Count(keyspace.NameOffset) {
 		g := Gap{Span: rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, Bytes: int(r.Uint())}
-		if c.Gaps = append(c.Gaps, g); len(g.Lo) < nameOffset {
+		if c.Gaps = append(c.Gaps, g); len(g.Lo) < keyspace.NameOffset {
 			return c, resp.ErrMalformed
 		}
 	}
@@ -117,19 +118,19 @@ func (m *image) compute(x *request, write bool, replyLimit int, commands []byte,
 	earliest := m.setTimes()
 	on.Now, on.Lead = m.now, m.lead
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
-	start := len(x.out)
-	x.held += m.size + 2*sliceBytes*m.rows.Len()
+	start := len(x.Out)
+	x.Held += m.size + 2*keyspace.SliceBytes*m.rows.Len()
 	changes, err := m.run(x, on, replyLimit, commands)
-	replies := x.out[start:]
-	x.out, x.work, x.held = x.out[:start], 0, 0
+	replies := x.Out[start:]
+	x.Out, x.Work, x.Held = x.Out[:start], 0, 0
 	switch {
 	case x.Unfinished:
-		return errDeferred
+		return keyspace.ErrDeferred
 	case on.Unfinished && (len(m.misses) == 0 || on.Needs < eval.Long): // a script that was misled may never end
-		return x.needs(on.Needs)
+		return x.NeedLane(on.Needs)
 	case len(m.misses) > 0:
 		result := lacks()
-		x.refused = nil // it ran on rows that are not there
+		x.Refused = nil // it ran on rows that are not there
 		return x.bulk(result)
 	case err != nil:
 		return err
@@ -149,12 +150,12 @@ func (m *image) compute(x *request, write bool, replyLimit int, commands []byte,
 func (m *image) command(x *request, spec *Spec, args Args) (err error) {
 	defer func() {
 		if (len(m.misses) > 0 || x.Unfinished) && recover() != nil {
-			err = errBadRow
+			err = keyspace.ErrBadRow
 		}
 	}()
 	if m.lacking = false; len(m.shifts) > 0 { // a command may read its time before its key
 		if keys, _ := spec.KeysIn(args); len(keys) > 0 {
-			x.enter(cluster.Hash(keys[0]))
+			x.Enter(cluster.Hash(keys[0]))
 		}
 	}
 	return spec.runOn(x, args)
@@ -162,14 +163,18 @@ func (m *image) command(x *request, spec *Spec, args Args) (err error) {
 
 // run runs commands on the image, in a call of their own, and appends their replies.
 func (m *image) run(x *request, on *eval.Call, replyLimit int, commands []byte) (changes []ShardChanges, err error) {
-	defer func(outer *eval.Call) { x.Call, x.sharing = outer, nil }(x.Call)
-	x.Call, x.sharing, x.out = on, &sharing{image: m, replyLimit: replyLimit}, append(x.out, shareRan...)
+	defer func(outer *eval.Call) {
+		x.Call = outer
+		x.share(nil)
+	}(x.Call)
+	x.Call, x.Out = on, append(x.Out, shareRan...)
+	x.share(&sharing{image: m, CrossShard: keyspace.CrossShard{ReplyLimit: replyLimit, Image: m}})
 	if err := x.answerEach(commands); err != nil || len(m.misses) > 0 {
 		return nil, err
 	}
 	byShard := map[uint64]*staged{}
 	for i, c := range x.Tx.Changes() {
-		first := m.shardOf(rowHash(c.Key)).first
+		first := m.shardOf(keyspace.RowHash(c.Key)).first
 		if byShard[first] == nil {
 			byShard[first] = &staged{effects: eval.Effects{ExcusedBytes: on.ExcusedBytes, StoredBytes: on.StoredBytes}}
 			changes = append(changes, ShardChanges{Hash: first})
@@ -181,7 +186,7 @@ func (m *image) run(x *request, on *eval.Call, replyLimit int, commands []byte) 
 		if isHead(c.Key) {
 			old, _ = m.Get(c.Key)
 		}
-		byShard[m.shardOf(rowHash(c.Key)).first].add(c, old)
+		byShard[m.shardOf(keyspace.RowHash(c.Key)).first].add(c, old)
 		return true
 	})
 	size := 0

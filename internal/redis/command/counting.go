@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -25,28 +26,28 @@ func excused(x *request, expiry cluster.Millis) bool {
 
 // noteDeath has a write store that verdict, which a new replica could not reach.
 func (b *bell) noteDeath(x *request) {
-	if x.Writable && b.exists() && !b.dead && overdueAt(b.expiry) <= x.Now && !excused(x, b.expiry) {
+	if x.Writable && b.Exists() && !b.dead && overdueAt(b.Expiry) <= x.Now && !excused(x, b.Expiry) {
 		b.dead, b.changed = true, true
 	}
 }
 
 // moveAlarm is for a bell that is about to get another expiry. Its alarm has the sweep note a death that no other write meets.
 func (b *bell) moveAlarm(x *request, expiry cluster.Millis) {
-	row := b.appendKey(nil)
-	if b.exists() {
-		removeAlarm(x, alarmHead(x, overdueAt(b.expiry), ownerID{}, row))
+	row := b.AppendKey(nil)
+	if b.Exists() {
+		removeAlarm(x, alarmHead(x, overdueAt(b.Expiry), keyspace.OwnerID{}, row))
 	}
 	if expiry > x.Now {
-		setAlarm(x, overdueAt(expiry), ownerID{}, row)
+		setAlarm(x, overdueAt(expiry), keyspace.OwnerID{}, row)
 	}
 }
 
 // judgeBell is for a bell whose alarm is due. One that an outage excuses is judged again later.
-func judgeBell(x *request, h *head) {
-	e := exchange{x: x, hash: h.hash}
-	b := e.bellOf(Listener(binary.BigEndian.Uint64(h.name[2:])))
-	if e.saveBells(); e.err == nil && b.exists() && !b.dead && excused(x, b.expiry) {
-		setAlarm(x, x.Now.Add(time.Second), ownerID{}, h.appendKey(nil))
+func judgeBell(x *request, h *keyspace.Head) {
+	e := exchange{x: x, hash: h.Hash}
+	b := e.bellOf(Listener(binary.BigEndian.Uint64(h.Name[2:])))
+	if e.saveBells(); e.err == nil && b.Exists() && !b.dead && excused(x, b.Expiry) {
+		setAlarm(x, x.Now.Add(time.Second), keyspace.OwnerID{}, h.AppendKey(nil))
 	}
 }
 
@@ -54,10 +55,10 @@ func judgeBell(x *request, h *head) {
 func (e *exchange) count(a audience) (subscribers int64, overdue, doubtful bool) {
 	for l, n := range a.all {
 		switch b := e.bellOf(l); {
-		case !b.exists() || b.dead:
-		case overdueAt(b.expiry) > e.x.Now:
+		case !b.Exists() || b.dead:
+		case overdueAt(b.Expiry) > e.x.Now:
 			subscribers += int64(n)
-		case excused(e.x, b.expiry):
+		case excused(e.x, b.Expiry):
 			subscribers, overdue, doubtful = subscribers+int64(n), true, true
 		default:
 			overdue = true
@@ -70,7 +71,7 @@ func (e *exchange) count(a audience) (subscribers int64, overdue, doubtful bool)
 func (e *exchange) countSurely(a audience) int64 {
 	subscribers, overdue, doubtful := e.count(a)
 	if overdue && e.x.Lane < eval.Large { // which only the leader has, and that knows most of an outage
-		e.err = e.x.needs(eval.Large)
+		e.err = e.x.NeedLane(eval.Large)
 	} else if doubtful {
 		e.err = errUncounted
 	}
@@ -78,9 +79,9 @@ func (e *exchange) countSurely(a audience) int64 {
 }
 
 // excusedRow returns nil, unless a head is an excused bell. An image knows of no outage, so it gets a row that still counts for a while.
-func excusedRow(x *request, h *head) []byte {
-	if !h.exists() || !h.isBell() || !excused(x, h.expiry) || bellIn(*h).dead {
+func excusedRow(x *request, h *keyspace.Head) []byte {
+	if !h.Exists() || !isBell(h) || !excused(x, h.Expiry) || bellIn(*h).dead {
 		return nil
 	}
-	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.kind), h.stamp, uint64(x.Now.Add(bellLife-countedLife+ListenEvery))), h.payload)
+	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.Kind), h.Stamp, uint64(x.Now.Add(bellLife-countedLife+ListenEvery))), h.Payload)
 }

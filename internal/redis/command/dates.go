@@ -8,24 +8,17 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // Rows hold expiries in their cell's running time. Commands, payloads and backups have dates, which
 // are eval.Call.Lead ahead of that. Each is converted here, as it comes in or goes out.
 
-// shifted moves an expiry to another scale. Never stays never, and nothing else becomes that.
-func shifted(at, by cluster.Millis) cluster.Millis {
-	if at <= 0 {
-		return at
-	}
-	return max(min(at, math.MaxInt64-max(by, 0))+by, 1)
-}
-
 // shift moves an entry's times to another scale. It replaces values, and changes none.
 func (e *Entry) shift(by cluster.Millis) {
-	e.Expiry = shifted(e.Expiry, by)
+	e.Expiry = keyspace.Shifted(e.Expiry, by)
 	for i := 2; i < len(e.Values) && e.Kind == TimedHashEntry && by != 0; i += 3 {
-		e.Values[i] = TimeValue(shifted(ValueTime(e.Values[i]), by))
+		e.Values[i] = TimeValue(keyspace.Shifted(ValueTime(e.Values[i]), by))
 	}
 	for i := 1; i < len(e.Values) && e.Kind == StreamEntry && by != 0; i += 2 {
 		e.Values[i] = shiftStreamItem(e.Values[i], by)
@@ -57,7 +50,7 @@ type Shifts map[uint64]cluster.Millis
 
 // At returns one of an image's times on the scale of the shard that starts at a row.
 func (s Shifts) At(first []byte, t cluster.Millis) cluster.Millis {
-	return shifted(t, s[rowHash(first)])
+	return keyspace.Shifted(t, s[keyspace.RowHash(first)])
 }
 
 // ForTold returns the shifts for a reading of TIME, given an image's states and its age as in Run.
@@ -104,35 +97,39 @@ func (m *image) setTimes() (earliest cluster.Millis) {
 	return min(earliest, m.now)
 }
 
-// enter has commands on an image go by the time of the shard with some hash, until they come to another.
-func (x *request) enter(hash uint64) {
-	if m := x.image(); m != nil && len(m.shifts) > 0 {
-		s := m.shardOf(hash)
-		m.shift = m.shifts[s.first]
-		x.Now, x.Lead = m.now+m.shift, s.lead
+// TimeOf implements keyspace.Image.
+func (m *image) TimeOf(hash uint64) (now, lead cluster.Millis, apart bool) {
+	if len(m.shifts) == 0 {
+		return 0, 0, false
 	}
+	s := m.shardOf(hash)
+	return m.now + m.shifts[s.first], s.lead, true
 }
 
-// timeAt returns the time of the shard with some hash, whichever the commands have come to last.
-func timeAt(x *request, hash uint64) cluster.Millis {
-	if m := x.image(); m != nil && len(m.shifts) > 0 {
-		return m.now + m.shifts[m.shardOf(hash).first]
+// Enter implements keyspace.Image.
+func (m *image) Enter(hash uint64) (now, lead cluster.Millis, apart bool) {
+	now, lead, apart = m.TimeOf(hash)
+	if apart {
+		m.shift = now - m.now
 	}
-	return x.Now
+	return now, lead, apart
 }
+
+// Shift implements keyspace.Image.
+func (m *image) Shift() cluster.Millis { return m.shift }
 
 // copyAcross copies a stream, or a hash with expiring fields, to a shard whose time is so far ahead.
-func (c *collection) copyAcross(to *head, by cluster.Millis) error {
+func copyAcross(x *request, c *keyspace.Collection, to *keyspace.Head, by cluster.Millis) error {
 	var whole Entry
-	err := c.export(newEntryWriter(c, shifting(by, func(e *Entry) error {
+	err := exportTo(x, c, newEntryWriter(c, shifting(by, func(e *Entry) error {
 		whole.Kind, whole.Expiry, whole.Values = e.Kind, e.Expiry, append(whole.Values, e.Values...)
-		return c.x.exceeded()
+		return x.Exceeded()
 	})), func() {})
 	if err != nil {
 		return err
 	}
-	c.x.enter(to.hash)
-	return c.x.saveEntry(to, &whole)
+	x.Enter(to.Hash)
+	return x.saveEntry(to, &whole)
 }
 
 // Retime returns the states of an image with TIME moved past that of every shard in it, and whether it has moved.

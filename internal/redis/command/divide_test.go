@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 func TestEachHalfSweepsItsOwnCollectionsAndAlarms(t *testing.T) {
@@ -24,7 +25,7 @@ func TestEachHalfSweepsItsOwnCollectionsAndAlarms(t *testing.T) {
 	}
 	for n := range 10 {
 		add := []string{"SADD", fmt.Sprint("s", n)}
-		for i := range 2 * eagerRows {
+		for i := range 2 * keyspace.EagerRows {
 			add = append(add, fmt.Sprintf("%100d", i))
 		}
 		e.Evaluate(begin(cluster.AllHashes, 1), Body(add))

@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -29,7 +30,7 @@ func inDoubt(payload []byte) []byte {
 func isHiddenToken(token []byte) bool { return bytes.HasPrefix(token, []byte(HiddenPrefix)) }
 
 // isClientsToken reports whether a head is the record of a token that is not hidden.
-func (h *head) isClientsToken() bool { return h.isToken() && !isHiddenToken(h.name[1:]) }
+func isClientsToken(h *keyspace.Head) bool { return h.IsToken() && !isHiddenToken(h.Name[1:]) }
 
 // Doubt puts a TokenEntry in doubt, unless it is hidden.
 func (e *Entry) Doubt() {
@@ -43,28 +44,30 @@ func withheld(payload []byte, job uint64) []byte {
 	return binary.BigEndian.AppendUint64(inDoubt(payload), job)
 }
 
-func isInDoubt(record *head) bool { return bytes.HasPrefix(record.payload, inDoubt(record.payload)) }
+func isInDoubt(record *keyspace.Head) bool {
+	return bytes.HasPrefix(record.Payload, inDoubt(record.Payload))
+}
 
 // shownPayload returns a token's, without what is withheld.
-func shownPayload(token *head) []byte {
+func shownPayload(token *keyspace.Head) []byte {
 	if isInDoubt(token) {
-		return inDoubt(token.payload)
+		return inDoubt(token.Payload)
 	}
-	return token.payload
+	return token.Payload
 }
 
 // doubtTokens puts those among a transaction's changes in doubt, if its shard does so with new ones.
 func (s *staged) doubtTokens(x *request) error {
 	for i := range s.changes {
 		c := &s.changes[i]
-		if h := parseHead(c.Key); !h.isClientsToken() || c.Value == nil {
+		if h := keyspace.ParseHead(c.Key); !isClientsToken(&h) || c.Value == nil {
 			continue
 		}
 		if doubts, err := doubtsNewTokens(x); err != nil || !doubts {
 			return err
 		}
-		rec, _ := decodeRecord(c.Value)
-		s.amend(c, rec.valueWith(inDoubt(rec.payload)))
+		rec, _ := keyspace.DecodeRecord(c.Value)
+		s.amend(c, rec.ValueWith(inDoubt(rec.Payload)))
 	}
 	return nil
 }
@@ -103,22 +106,22 @@ func vouchStep(x *request, args Args) error {
 func rewriteTokens(x *request, args Args, rewrite func(payload []byte, job uint64) []byte) error {
 	r := codec.NewReader(args[3])
 	job := r.Uint()
-	var tokens []head
-	next := x.walk(args[1], slices.MinFunc([][]byte{args[2], x.Span.Hi}, bytes.Compare), stepKeys, func(h *head) {
-		if !h.isClientsToken() || !h.exists() {
+	var tokens []keyspace.Head
+	next := x.Walk(args[1], slices.MinFunc([][]byte{args[2], x.Span.Hi}, bytes.Compare), keyspace.StepKeys, func(h *keyspace.Head) {
+		if !isClientsToken(h) || !h.Exists() {
 			return
 		}
-		if payload := rewrite(h.payload, job); !bytes.Equal(payload, h.payload) {
-			token := h.detach()
-			token.payload = bytes.Clone(payload)
-			tokens, x.work = append(tokens, token), x.work+len(payload)/workBytes
+		if payload := rewrite(h.Payload, job); !bytes.Equal(payload, h.Payload) {
+			token := h.Detach()
+			token.Payload = bytes.Clone(payload)
+			tokens, x.Work = append(tokens, token), x.Work+len(payload)/keyspace.WorkBytes
 		}
 	})
 	for i := range tokens {
-		if err := x.checkLock(tokens[i].appendKey(nil)); err != nil {
+		if err := x.CheckLock(tokens[i].AppendKey(nil)); err != nil {
 			return err
 		}
-		x.save(&tokens[i])
+		x.Save(&tokens[i])
 	}
 	return x.bulk(next)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -65,36 +66,36 @@ type Gauge struct {
 }
 
 // uncountedBytes is the most that a Gauge counts and a cluster does not, as it lies in the key's own row.
-const uncountedBytes = inlineBytes + MaxKeyBytes + nodeBytes
+const uncountedBytes = keyspace.InlineBytes + MaxKeyBytes + keyspace.NodeBytes
 
 // Add counts a member, and says which limit is passed.
 func (g *Gauge) Add(t rdb.Type, m rdb.Member) error {
 	g.Members, g.Bytes = g.Members+1, g.Bytes+len(m.Name)+len(m.Value)
 	if t == rdb.SortedSet || m.Expiry != 0 {
-		g.Bytes += len(m.Name) + 2*scoreLen
+		g.Bytes += len(m.Name) + 2*keyspace.ScoreLen
 	}
-	family, isName := absent, t != rdb.String && t != rdb.List
+	family, isName := keyspace.Absent, t != rdb.String && t != rdb.List
 	if t == rdb.Stream {
 		it, _ := rdb.StreamItemOf(m)
 		if g.Bytes -= len(m.Value); it.Kind == rdb.StreamEntry { // which come first, and have the usual limits
 			isName = false
 		} else {
-			family = streamKind
+			family = keyspace.StreamKind
 		}
 	}
-	switch members, bytes := limitsOf(family); {
+	switch members, bytes := keyspace.LimitsOf(family); {
 	case len(m.Name) > MaxKeyBytes && isName:
-		return errKeySize
+		return keyspace.ErrKeySize
 	case max(len(m.Name), len(m.Value)) > MaxValueBytes:
 		return errValueSize
 	case g.Members > members || g.Bytes > bytes+uncountedBytes:
-		return errPastLimits(members, bytes)
+		return keyspace.ErrPastLimits(members, bytes)
 	}
 	return nil
 }
 
 func dump(x *request, args Args) error {
-	h, err := x.load(args[1])
+	h, err := x.Load(args[1])
 	if err != nil {
 		return err
 	}
@@ -105,16 +106,16 @@ func dump(x *request, args Args) error {
 			payload = rdb.StartPayload(e.Kind.RDBType(), e.Total)
 		}
 		payload = e.AppendMembers(payload, rdb.Valkey, &streams)
-		return x.holding(len(payload))
+		return x.Holding(len(payload))
 	}
-	switch h.kind {
-	case absent:
+	switch h.Kind {
+	case keyspace.Absent:
 		return x.null()
-	case stringKind:
-		err = add(&Entry{Kind: StringEntry, Values: Args{h.payload}})
+	case keyspace.StringKind:
+		err = add(&Entry{Kind: StringEntry, Values: Args{h.Payload}})
 	default:
-		c := x.collectionOf(&h, h.kind.family())
-		err = c.export(newEntryWriter(c, shifting(x.Lead, add)), func() {})
+		c := x.CollectionOf(&h, h.Kind.Family())
+		err = exportTo(x, c, newEntryWriter(c, shifting(x.Lead, add)), func() {})
 	}
 	if err != nil {
 		return err
@@ -166,10 +167,10 @@ func restoreKey(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	h, err := x.load(args[1])
+	h, err := x.Load(args[1])
 	if err != nil {
 		return err
-	} else if h.exists() && !replace {
+	} else if h.Exists() && !replace {
 		return errBusyKey
 	}
 	ttl, err := parseInt(args[2])
@@ -187,14 +188,14 @@ func restoreKey(x *request, args Args) error {
 		return err
 	}
 	if e.shift(x.Ahead - x.Lead); ttl != 0 {
-		if expiry <= lapsedUntil(x) {
+		if expiry <= x.LapsedUntil() {
 			// Nothing is kept, but only storing the value shows whether a member comes twice.
-			before, trial := x.mark(), h
+			before, trial := x.Savepoint(), h
 			if err := x.saveEntry(&trial, &e); err != nil {
 				return err
 			}
-			x.undo(before)
-			x.saveUntil(&h, expiry)
+			x.Undo(before)
+			x.SaveUntil(&h, expiry)
 			return x.ok()
 		}
 		e.Expiry = expiry
@@ -208,7 +209,7 @@ func restoreKey(x *request, args Args) error {
 // unpack reads a payload into an entry without a name.
 func (x *request) unpack(payload []byte) (e Entry, err error) {
 	if len(payload) > inlinePayloadBytes && x.Lane == eval.Inline {
-		return e, x.needs(eval.Light)
+		return e, x.NeedLane(eval.Light)
 	}
 	p, err := rdb.OpenPayload(payload, maxPackedBytes)
 	switch {
@@ -217,12 +218,12 @@ func (x *request) unpack(payload []byte) (e Entry, err error) {
 	case err != nil:
 		return e, errFormat
 	case p.Type() == rdb.Foreign:
-		return e, pastLimit("the payload is of a type that spotkv lacks, such as a module's")
+		return e, keyspace.PastLimit("the payload is of a type that spotkv lacks, such as a module's")
 	}
 	e.Kind = EntryKindOf(p.Type())
 	p.Meter(func(size int) error {
-		x.work += size / expandedBytesPerWork
-		return x.exceeded()
+		x.Work += size / expandedBytesPerWork
+		return x.Exceeded()
 	})
 	var gauge Gauge
 	err = p.Members(func(m rdb.Member) error {
@@ -232,8 +233,8 @@ func (x *request) unpack(payload []byte) (e Entry, err error) {
 		if e.AddMember(m); m.Score != 0 {
 			x.payForNumber(nil, m.Score)
 		}
-		x.work, x.held = x.work+1, x.held+e.Kind.Stride()*sliceBytes+len(m.Name)+len(m.Value)
-		return x.holding(gauge.Bytes)
+		x.Work, x.Held = x.Work+1, x.Held+e.Kind.Stride()*keyspace.SliceBytes+len(m.Name)+len(m.Value)
+		return x.Holding(gauge.Bytes)
 	})
 	switch _, refused := errors.AsType[resp.Error](err); {
 	case refused:

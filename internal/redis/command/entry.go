@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // EntryKind says what an Entry is. Backups store these numbers.
@@ -26,12 +27,12 @@ const (
 
 // entryKinds has each kind's family and Stride.
 var entryKinds = map[EntryKind]struct {
-	family kind
+	family keyspace.Kind
 	stride int
 }{
-	StringEntry: {stringKind, 1}, ScriptEntry: {stringKind, 1}, HashEntry: {hashKind, 2}, TimedHashEntry: {hashKind, 3},
-	SetEntry: {setKind, 1}, SortedSetEntry: {sortedSetKind, 2}, ListEntry: {listKind, 1}, TokenEntry: {stringKind, 1},
-	StreamEntry: {streamKind, 2},
+	StringEntry: {keyspace.StringKind, 1}, ScriptEntry: {keyspace.StringKind, 1}, HashEntry: {keyspace.HashKind, 2}, TimedHashEntry: {keyspace.HashKind, 3},
+	SetEntry: {keyspace.SetKind, 1}, SortedSetEntry: {keyspace.SortedSetKind, 2}, ListEntry: {keyspace.ListKind, 1}, TokenEntry: {keyspace.StringKind, 1},
+	StreamEntry: {keyspace.StreamKind, 2},
 }
 
 // Stride is how many values one member takes, or zero if the kind is unknown.
@@ -93,11 +94,11 @@ func (e *Entry) Valid() bool {
 	if e.Kind == TokenEntry && (len(e.Name) <= hashLen || e.Expiry <= 0) {
 		return false
 	}
-	if entryKinds[e.Kind].family == stringKind {
+	if entryKinds[e.Kind].family == keyspace.StringKind {
 		return len(e.Values) == 1 && e.Offset == 0 && !e.More
 	}
 	for i := stride - 1; i < len(e.Values) && (e.Kind == TimedHashEntry || e.Kind == SortedSetEntry); i += stride {
-		if v := e.Values[i]; len(v) != scoreLen || (e.Kind == SortedSetEntry && math.IsNaN(ValueScore(v))) || (e.Kind == TimedHashEntry && ValueTime(v) < 0) {
+		if v := e.Values[i]; len(v) != keyspace.ScoreLen || (e.Kind == SortedSetEntry && math.IsNaN(ValueScore(v))) || (e.Kind == TimedHashEntry && ValueTime(v) < 0) {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // Messages pass through exchanges. An exchange is some hidden heads at one hash, which are locked, moved and swept as keys are.
@@ -45,10 +46,6 @@ type Listener uint64
 
 // ListenerOf shortens a random number, since each message names its listeners.
 func ListenerOf(session uint64) Listener { return Listener(session%(1<<48) + 1) }
-
-func (h *head) inExchange() bool {
-	return h.class == stagedRows && len(h.name) > 1 && h.name[0] == ofExchange
-}
 
 // audience is listeners, each with a number: its subscribers, or in a message, its previous one.
 type audience []byte
@@ -113,8 +110,8 @@ func readLogged(element []byte) logged {
 type exchange struct {
 	x             *request
 	hash          uint64
-	channels, log *collection
-	patterns      head
+	channels, log *keyspace.Collection
+	patterns      keyspace.Head
 	// bells are those that have been read, in the order of their listeners.
 	bells []*bell
 	err   error
@@ -122,15 +119,15 @@ type exchange struct {
 
 // bell is absent if its listener has left, or has not renewed it.
 type bell struct {
-	head
+	keyspace.Head
 	listener       Listener
 	latest, serial uint64
 	// dead means that a write has found its gateway so, since its last renewal.
 	dead, changed bool
 }
 
-func bellIn(h head) *bell {
-	b, r := &bell{head: h}, codec.NewReader(h.payload)
+func bellIn(h keyspace.Head) *bell {
+	b, r := &bell{Head: h}, codec.NewReader(h.Payload)
 	if b.latest = r.Uint(); r.More() {
 		b.serial = r.Uint()
 	}
@@ -138,19 +135,19 @@ func bellIn(h head) *bell {
 	return b
 }
 
-func (h *head) isBell() bool { return h.inExchange() && h.name[1] == ofBell }
+func isBell(h *keyspace.Head) bool { return h.InExchange() && h.Name[1] == ofBell }
 
 func openExchange(x *request, hash uint64) *exchange {
 	e := &exchange{x: x, hash: hash}
-	e.channels, e.log, e.patterns = x.collectionOf(new(e.load(ofChannels)), hashKind), x.collectionOf(new(e.load(ofLog)), listKind), e.load(ofPatterns)
+	e.channels, e.log, e.patterns = x.CollectionOf(new(e.load(ofChannels)), keyspace.HashKind), x.CollectionOf(new(e.load(ofLog)), keyspace.ListKind), e.load(ofPatterns)
 	return e
 }
 
 // load returns an absent head after any error.
-func (e *exchange) load(name ...byte) head {
-	h := head{hash: e.hash, class: stagedRows, name: append([]byte{ofExchange}, name...)}
+func (e *exchange) load(name ...byte) keyspace.Head {
+	h := keyspace.Head{Hash: e.hash, Class: keyspace.StagedRows, Name: append([]byte{keyspace.OfExchange}, name...)}
 	if e.err == nil {
-		h, e.err = e.x.loadHead(h)
+		h, e.err = e.x.LoadHead(h)
 	}
 	return h
 }
@@ -167,16 +164,16 @@ func (e *exchange) bellOf(l Listener) *bell {
 }
 
 func (e *exchange) eachPattern(yield func(pattern []byte, a audience) bool) {
-	for r := codec.NewReader(e.patterns.payload); r.More() && yield(r.Bytes(), r.Bytes()); {
+	for r := codec.NewReader(e.patterns.Payload); r.More() && yield(r.Bytes(), r.Bytes()); {
 		continue
 	}
 }
 
 // publish returns how many subscribers a message has. With none, it is stored only if it is to be kept for a later one.
 func (e *exchange) publish(m Message, keep bool) (subscribers int64) {
-	direct, _ := e.channels.get(append([]byte{byte(m.Kind)}, m.Channel...))
+	direct, _ := e.channels.Get(append([]byte{byte(m.Kind)}, m.Channel...))
 	to := audience(slices.Clip(direct))
-	e.x.work += len(e.patterns.payload) / workBytes
+	e.x.Work += len(e.patterns.Payload) / keyspace.WorkBytes
 	for pattern, a := range e.eachPattern {
 		if m.Kind == Channel && e.x.match(pattern, m.Channel) {
 			to = append(to, a...)
@@ -185,18 +182,18 @@ func (e *exchange) publish(m Message, keep bool) (subscribers int64) {
 	if len(to) == 0 && !keep {
 		return 0
 	}
-	m.Number, e.x.work = e.latest()+1, e.x.work+len(to)/sliceBytes
+	m.Number, e.x.Work = e.latest()+1, e.x.Work+len(to)/keyspace.SliceBytes
 	var previous audience
 	for l := range to.all {
-		if b := e.bellOf(l); b.exists() && b.latest != m.Number {
+		if b := e.bellOf(l); b.Exists() && b.latest != m.Number {
 			previous, b.latest, b.changed = previous.with(l, b.latest), m.Number, true
 		}
 	}
 	if previous != nil || keep {
-		if m.Number%trimEvery == 0 || e.log.bytes > MaxLogBytes {
+		if m.Number%trimEvery == 0 || e.log.Bytes > MaxLogBytes {
 			e.trim(e.x.Now.Add(-MessageLife))
 		}
-		e.log.push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), right)
+		e.log.Push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), keyspace.Right)
 	}
 	subscribers, _, _ = e.count(to)
 	return subscribers
@@ -204,19 +201,19 @@ func (e *exchange) publish(m Message, keep bool) (subscribers int64) {
 
 // latest returns the number of the last message. Trimming leaves that one, and the log outlives every bell that names a message.
 func (e *exchange) latest() uint64 {
-	if e.log.ordered() == 0 {
+	if e.log.Ordered() == 0 {
 		return 0
 	}
-	return readLogged(e.log.at(e.log.ordered() - 1)).Number
+	return readLogged(e.log.At(e.log.Ordered() - 1)).Number
 }
 
 // trim removes some of the messages that are from before a time, or past the limit.
 func (e *exchange) trim(before cluster.Millis) {
 	n, excess := 0, 0
-	if e.log.bytes > MaxLogBytes {
-		excess = e.log.bytes - MaxLogBytes + lightBytes/2
+	if e.log.Bytes > MaxLogBytes {
+		excess = e.log.Bytes - MaxLogBytes + keyspace.LightBytes/2
 	}
-	e.log.each(0, min(e.log.ordered()-1, 4*trimEvery), false, func(element []byte) bool {
+	e.log.Each(0, min(e.log.Ordered()-1, 4*trimEvery), false, func(element []byte) bool {
 		if excess <= 0 && readLogged(element).at >= before {
 			return false
 		}
@@ -224,19 +221,19 @@ func (e *exchange) trim(before cluster.Millis) {
 		return true
 	})
 	if n > 0 {
-		e.log.cut(0, n)
+		e.log.Cut(0, n)
 	}
 }
 
 // outlast reports whether a head had to be given more time, to outlive the bells. A message without an audience has met none.
-func (e *exchange) outlast(h *head) bool {
+func (e *exchange) outlast(h *keyspace.Head) bool {
 	life := bellLife
 	if len(e.bells) == 0 {
 		life = MessageLife / 2
 	}
-	short := h.expiry <= e.x.Now.Add(life)
+	short := h.Expiry <= e.x.Now.Add(life)
 	if short {
-		h.expiry = e.x.Now.Add(2 * life)
+		h.Expiry = e.x.Now.Add(2 * life)
 	}
 	return short
 }
@@ -247,17 +244,17 @@ func (e *exchange) commit() error {
 	}
 	e.saveBells()
 	switch p := &e.patterns; {
-	case len(p.payload) > 0 && (e.outlast(p) || !bytes.Equal(p.payload, p.stored.payload)):
-		p.kind = stringKind
-		e.x.save(p)
-	case len(p.payload) == 0 && p.exists():
-		e.x.remove(p)
+	case len(p.Payload) > 0 && (e.outlast(p) || !bytes.Equal(p.Payload, p.Stored.Payload)):
+		p.Kind = keyspace.StringKind
+		e.x.Save(p)
+	case len(p.Payload) == 0 && p.Exists():
+		e.x.Remove(p)
 	}
-	for _, c := range [...]*collection{e.channels, e.log} {
-		if c.changed || c.exists() {
-			c.changed = e.outlast(&c.head) || c.changed
+	for _, c := range [...]*keyspace.Collection{e.channels, e.log} {
+		if c.Changed || c.Exists() {
+			c.Changed = e.outlast(&c.Head) || c.Changed
 		}
-		if err := c.commit(); err != nil {
+		if err := c.Commit(); err != nil {
 			return err
 		}
 	}
@@ -267,12 +264,12 @@ func (e *exchange) commit() error {
 func (e *exchange) saveBells() {
 	for _, b := range e.bells {
 		if b.changed {
-			if b.kind, b.payload = stringKind, codec.AppendUints(nil, b.latest); b.dead {
-				b.payload = codec.AppendUints(b.payload, b.serial, 1)
+			if b.Kind, b.Payload = keyspace.StringKind, codec.AppendUints(nil, b.latest); b.dead {
+				b.Payload = codec.AppendUints(b.Payload, b.serial, 1)
 			} else if b.serial != 0 {
-				b.payload = codec.AppendUints(b.payload, b.serial)
+				b.Payload = codec.AppendUints(b.Payload, b.serial)
 			}
-			e.x.saveUntil(&b.head, b.expiry)
+			e.x.SaveUntil(&b.Head, b.Expiry)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
@@ -20,9 +21,9 @@ type entryWriter struct {
 	weight int
 }
 
-func newEntryWriter(c *collection, emit func(*Entry) error) *entryWriter {
-	kinds := [...]EntryKind{hashKind: HashEntry, spilledHash: HashEntry, timedHash: TimedHashEntry, setKind: SetEntry, sortedSetKind: SortedSetEntry, listKind: ListEntry, streamKind: StreamEntry}
-	return &entryWriter{Entry: Entry{Kind: kinds[c.kind], DB: c.db, Name: c.name, Expiry: c.expiry, Total: c.len()}, emit: emit}
+func newEntryWriter(c *keyspace.Collection, emit func(*Entry) error) *entryWriter {
+	kinds := [...]EntryKind{keyspace.HashKind: HashEntry, keyspace.SpilledHash: HashEntry, keyspace.TimedHash: TimedHashEntry, keyspace.SetKind: SetEntry, keyspace.SortedSetKind: SortedSetEntry, keyspace.ListKind: ListEntry, keyspace.StreamKind: StreamEntry}
+	return &entryWriter{Entry: Entry{Kind: kinds[c.Kind], DB: DB(c.DB), Name: c.Name, Expiry: c.Expiry, Total: c.Len()}, emit: emit}
 }
 
 // add takes a member as scan gives it, or a list's element as a name, and copies it.
@@ -33,7 +34,7 @@ func (w *entryWriter) add(name, value []byte, expiry cluster.Millis) error {
 	case TimedHashEntry:
 		w.Values = append(w.Values, bytes.Clone(value), TimeValue(expiry))
 	case SortedSetEntry:
-		w.Values = append(w.Values, ScoreValue(scoreOf(value).float()))
+		w.Values = append(w.Values, ScoreValue(keyspace.ScoreOf(value).Float()))
 	}
 	w.weight += MemberWeight + len(name) + len(value)
 	if w.More = w.Offset+w.Members() < w.Total; w.More && w.weight < RestoreWeight {
@@ -51,26 +52,26 @@ func (w *entryWriter) checkWhole() error {
 	return nil
 }
 
-// export gives all of a collection's members to a writer. Rest is called after each.
-func (c *collection) export(w *entryWriter, rest func()) (err error) {
+// exportTo gives all of a collection's members to a writer. Rest is called after each.
+func exportTo(x *request, c *keyspace.Collection, w *entryWriter, rest func()) (err error) {
 	add := func(_ uint32, name, value []byte) bool {
-		var expiry score
-		if c.kind == timedHash {
-			expiry, _ = c.score(name)
+		var expiry keyspace.Score
+		if c.Kind == keyspace.TimedHash {
+			expiry, _ = c.Score(name)
 		}
 		err = w.add(name, value, cluster.Millis(expiry))
 		rest()
 		return err == nil
 	}
-	switch c.family {
-	case listKind:
-		c.each(0, c.ordered(), false, func(element []byte) bool { return add(0, element, nil) })
-	case streamKind:
-		streamOf(c).eachItem(func(it rdb.StreamItem) bool { return add(0, it.Text, it.Member().Value) })
+	switch c.Family {
+	case keyspace.ListKind:
+		c.Each(0, c.Ordered(), false, func(element []byte) bool { return add(0, element, nil) })
+	case keyspace.StreamKind:
+		streamOf(x, c).eachItem(func(it rdb.StreamItem) bool { return add(0, it.Text, it.Member().Value) })
 	default:
-		c.scan(add)
+		c.Scan(add)
 	}
-	return cmp.Or(err, c.err(), w.checkWhole())
+	return cmp.Or(err, c.Err(), w.checkWhole())
 }
 
 // Exporter turns a shard's rows, given in order, into entries. It leaves out only
@@ -93,67 +94,67 @@ type Exporter struct {
 
 type ownerName struct {
 	hash uint64
-	id   ownerID
+	id   keyspace.OwnerID
 }
 
 type awaited struct {
-	*collection
+	*keyspace.Collection
 	writer *entryWriter
 	left   int // rows
 }
 
 // Add takes the next row. It keeps neither slice.
 func (e *Exporter) Add(key, value []byte) error {
-	if len(key) < nameOffset {
-		return errBadRow
+	if len(key) < keyspace.NameOffset {
+		return keyspace.ErrBadRow
 	}
-	switch h := parseHead(key); {
-	case h.class == memberRows && len(key) > partOffset:
+	switch h := keyspace.ParseHead(key); {
+	case h.Class == keyspace.MemberRows && len(key) > keyspace.PartOffset:
 		return e.addMember(key, value)
-	case h.class == keyRows:
+	case h.Class == keyspace.KeyRows:
 		return e.addHead(&h, StringEntry, value)
-	case h.class == sharedRows && len(h.name) == 2*sha1.Size:
+	case h.Class == keyspace.SharedRows && len(h.Name) == 2*sha1.Size:
 		return e.addHead(&h, ScriptEntry, value)
-	case h.isToken():
-		h.name = tokenEntryName(&h)
+	case h.IsToken():
+		h.Name = tokenEntryName(&h)
 		return e.addHead(&h, TokenEntry, value)
-	case h.class >= memberRows:
-		return errBadRow
+	case h.Class >= keyspace.MemberRows:
+		return keyspace.ErrBadRow
 	}
 	return nil
 }
 
-func (e *Exporter) addHead(h *head, ifString EntryKind, value []byte) error {
+func (e *Exporter) addHead(h *keyspace.Head, ifString EntryKind, value []byte) error {
 	var ok bool
-	switch h.record, ok = decodeRecord(value); {
+	switch h.Record, ok = keyspace.DecodeRecord(value); {
 	case !ok:
-		return errBadRow
-	case h.kind == absent:
+		return keyspace.ErrBadRow
+	case h.Kind == keyspace.Absent:
 		return nil
-	case h.kind == stringKind:
+	case h.Kind == keyspace.StringKind:
 		if ifString == TokenEntry {
-			h.payload = shownPayload(h)
+			h.Payload = shownPayload(h)
 		}
-		return e.Emit(&Entry{Kind: ifString, DB: h.db, Name: h.name, Expiry: shifted(h.expiry, e.Lead), Values: [][]byte{h.payload}, Total: 1})
+		return e.Emit(&Entry{Kind: ifString, DB: DB(h.DB), Name: h.Name, Expiry: keyspace.Shifted(h.Expiry, e.Lead), Values: [][]byte{h.Payload}, Total: 1})
 	}
-	h.name, h.payload = bytes.Clone(h.name), bytes.Clone(h.payload)
-	x := &request{Call: &eval.Call{Lane: eval.Large}} // at time zero, nothing has expired
-	c := x.collectionOf(h, h.kind.family())
-	a := &awaited{c, newEntryWriter(c, shifting(e.Lead, e.Emit)), c.allRows()}
+	h.Name, h.Payload = bytes.Clone(h.Name), bytes.Clone(h.Payload)
+	x := &request{Access: keyspace.Access{Call: &eval.Call{Lane: eval.Large}}} // at time zero, nothing has expired
+	c := x.CollectionOf(h, h.Kind.Family())
+	a := &awaited{c, newEntryWriter(c, shifting(e.Lead, e.Emit)), c.AllRows()}
 	if a.left == 0 {
-		return a.export(a.writer, func() {})
+		return exportTo(x, a.Collection, a.writer, func() {})
 	}
-	if c.kind == listKind || c.kind == streamKind || c.kind == timedHash || c.hasDetached() {
+	if c.Kind == keyspace.ListKind || c.Kind == keyspace.StreamKind || c.Kind == keyspace.TimedHash || c.HasDetached() {
 		x.Tx.Begin(rows.Overlay{Base: e.Rows})
-		return a.export(a.writer, func() { // no request's limits apply, and no reads need be remembered
-			x.work = 0
+		return exportTo(x, a.Collection, a.writer, func() { // no request's limits apply, and no reads need be remembered
+			x.Work = 0
 			x.Tx.Begin(rows.Overlay{Base: e.Rows})
 		})
 	}
 	if e.waiting == nil {
 		e.waiting = map[ownerName]*awaited{}
 	}
-	e.waiting[ownerName{h.hash, c.id}] = a
+	e.waiting[ownerName{h.Hash, c.ID}] = a
 	return nil
 }
 
@@ -164,11 +165,11 @@ func (e *Exporter) addMember(key, value []byte) (err error) {
 		return nil // its key was looked up, or is deleted, or still being restored
 	}
 	switch {
-	case part(key[partOffset-1]) != a.named():
-	case len(key) < memberOffset || (a.kind == sortedSetKind && len(value) != scoreLen):
-		return errBadRow
+	case !a.IsMemberRow(key):
+	case len(key) < keyspace.MemberOffset || (a.Kind == keyspace.SortedSetKind && len(value) != keyspace.ScoreLen):
+		return keyspace.ErrBadRow
 	default:
-		err = a.writer.add(key[memberOffset:], value, 0)
+		err = a.writer.add(key[keyspace.MemberOffset:], value, 0)
 	}
 	if a.left--; a.left > 0 || err != nil {
 		return err
@@ -180,7 +181,7 @@ func (e *Exporter) addMember(key, value []byte) (err error) {
 // Finish checks that every collection came whole.
 func (e *Exporter) Finish() (err error) {
 	for _, a := range e.waiting {
-		err = errors.Join(err, fmt.Errorf("the key %.128q lacks %d of its %d rows", a.name, a.left, a.allRows()))
+		err = errors.Join(err, fmt.Errorf("the key %.128q lacks %d of its %d rows", a.Name, a.left, a.AllRows()))
 	}
 	return err
 }

@@ -2,12 +2,12 @@ package command
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strconv"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -19,8 +19,8 @@ const wholeBytes, mostAlongBytes = 16 << 10, 256 << 10
 
 // KeyRow returns the row of a key, for Share.Fetch.
 func KeyRow(db DB, key []byte) []byte {
-	h := head{hash: cluster.Hash(key), class: keyRows, db: db, name: key}
-	return h.appendKey(nil)
+	h := keyspace.Head{Hash: cluster.Hash(key), Class: keyspace.KeyRows, DB: keyspace.DB(db), Name: key}
+	return h.AppendKey(nil)
 }
 
 // Fetch adds a command whose reply is a bulk string: an image with some keys' rows, and about so many bytes that come along.
@@ -43,17 +43,17 @@ func fetchKeys(x *request, args Args) error {
 	}
 	random := x.random()
 	p := piece{x: x}
-	p.encoded = codec.AppendUints(nil, imageShard, rowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
+	p.encoded = codec.AppendUints(nil, imageShard, keyspace.RowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
 	if x.Notify != 0 {
 		p.encoded = codec.AppendUints(p.encoded, imageNotify, uint64(x.Notify))
 	}
 	for r := codec.NewReader(args[1]); r.More(); {
 		row := r.Bytes()
-		if len(row) < nameOffset {
+		if len(row) < keyspace.NameOffset {
 			return errMalformed
 		}
-		h, err := x.loadHead(parseHead(row))
+		h, err := x.LoadHead(keyspace.ParseHead(row))
 		if err == nil {
 			err = admitToken(x, &h)
 		}
@@ -62,13 +62,13 @@ func fetchKeys(x *request, args Args) error {
 		}
 		if value := excusedRow(x, &h); value != nil {
 			p.encoded = appendImageRow(p.encoded, row, value)
-		} else if h.isToken() && isInDoubt(&h) { // what is withheld never leaves the shard
-			p.encoded = appendImageRow(p.encoded, row, h.valueWith(shownPayload(&h)))
+		} else if h.IsToken() && isInDoubt(&h) { // what is withheld never leaves the shard
+			p.encoded = appendImageRow(p.encoded, row, h.ValueWith(shownPayload(&h)))
 		} else {
 			p.addRow(row)
 		}
-		if s, _ := h.decodeShape(); s.allRows() > 0 && int64(len(p.encoded)) < along {
-			p.addAlong(h.hash, &s)
+		if s, _ := h.DecodeShape(); s.AllRows() > 0 && int64(len(p.encoded)) < along {
+			p.addAlong(h.Hash, &s)
 		}
 		if err := p.exceeded(); err != nil {
 			return err
@@ -98,11 +98,11 @@ func ParseFetched(image []byte) (f Fetched) {
 		start := len(image) - r.Len()
 		kind, key, value := r.Uint(), r.Bytes(), r.Bytes()
 		item := image[start : len(image)-r.Len()]
-		if len(key) < nameOffset || !isHead(key) {
+		if len(key) < keyspace.NameOffset || !isHead(key) {
 			f.Along = append(f.Along, item...)
 		} else if f.Keys = append(f.Keys, item...); kind == imageRow {
 			s := shapeIn(value)
-			f.Stored += s.imageBytes()
+			f.Stored += imageBytes(&s)
 		}
 	}
 	return f
@@ -119,11 +119,11 @@ func (p *piece) exceeded() error {
 	if len(p.encoded) > MaxComputedBytes {
 		return ErrComputedSize
 	}
-	return p.x.holding(len(p.encoded))
+	return p.x.Holding(len(p.encoded))
 }
 
 func (p *piece) addRow(row []byte) {
-	if value, ok := p.x.get(row); ok {
+	if value, ok := p.x.GetRow(row); ok {
 		p.encoded = appendImageRow(p.encoded, row, value)
 	} else {
 		p.encoded = appendImageSpan(p.encoded, only(row))
@@ -131,44 +131,41 @@ func (p *piece) addRow(row []byte) {
 }
 
 // addAlong adds a small collection, or the nodes that a push or a pop of a large one needs.
-func (p *piece) addAlong(hash uint64, s *shape) {
-	if s.rowBytes() <= wholeBytes {
-		p.addRows(s.id.span(hash, 0, parts), 2*wholeBytes)
+func (p *piece) addAlong(hash uint64, s *keyspace.Shape) {
+	if s.RowBytes() <= wholeBytes {
+		p.addRows(s.ID.Span(hash), 2*wholeBytes)
 		return
 	}
-	c, end := collection{x: p.x}, len(p.encoded)+wholeBytes
-	for side := range 2 {
-		for n := c.decodeNode(s.root); n.height > 0 && len(n.items) > 0; {
-			row := binary.AppendUvarint(s.id.appendKey(nil, hash, orderPart), n.items[side*(len(n.items)-1)].number)
-			value, ok := p.x.get(row)
-			if !ok || len(p.encoded)+len(value) > end {
-				break
-			}
-			p.encoded, n = appendImageRow(p.encoded, row, value), c.decodeNode(value)
+	end := len(p.encoded) + wholeBytes
+	p.x.EndNodes(hash, s, func(row, value []byte) bool {
+		if len(p.encoded)+len(value) > end {
+			return false
 		}
-	}
+		p.encoded = appendImageRow(p.encoded, row, value)
+		return true
+	})
 }
 
 // addRows adds a span's rows, until they have some bytes.
 func (p *piece) addRows(span rows.Span, most int) {
 	end := len(p.encoded) + most
-	p.x.scan(span, func(key, value []byte) bool {
+	p.x.ScanRows(span, func(key, value []byte) bool {
 		if len(p.encoded) >= end {
 			span.Hi = bytes.Clone(key)
 			return false
 		}
-		p.x.work++
+		p.x.Work++
 		p.encoded = appendImageRow(p.encoded, key, value)
-		return p.x.holding(len(p.encoded)) == nil
+		return p.x.Holding(len(p.encoded)) == nil
 	})
 	p.encoded = appendImageSpan(p.encoded, span)
 }
 
 // KeyOfRow is the opposite of KeyRow. It reports false for any other row.
 func KeyOfRow(row []byte) ([]byte, bool) {
-	if len(row) < nameOffset {
+	if len(row) < keyspace.NameOffset {
 		return nil, false
 	}
-	h := parseHead(row)
-	return h.name, h.class == keyRows
+	h := keyspace.ParseHead(row)
+	return h.Name, h.Class == keyspace.KeyRows
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -43,22 +44,22 @@ func cutFields(rest Args) (options, after Args, err error) {
 }
 
 // fieldExpiry returns when a field expires, or zero for never.
-func (c *collection) fieldExpiry(field []byte) (at cluster.Millis, exists bool) {
-	if _, exists = c.get(field); !exists {
+func fieldExpiry(c *keyspace.Collection, field []byte) (at cluster.Millis, exists bool) {
+	if _, exists = c.Get(field); !exists {
 		return 0, false
 	}
-	s, _ := c.score(field)
+	s, _ := c.Score(field)
 	return cluster.Millis(s), true
 }
 
 // expireField gives a field that exists an expiry, or removes it if that time has come.
-func (c *collection) expireField(field []byte, at cluster.Millis) (reply int64, err error) {
-	if at <= lapsedUntil(c.x) {
-		c.drop(field)
+func expireField(x *request, c *keyspace.Collection, field []byte, at cluster.Millis) (reply int64, err error) {
+	if at <= x.LapsedUntil() {
+		c.Drop(field)
 		return replyDeleted, nil
 	}
-	c.changed = true
-	return replyChanged, c.setScore(field, score(at))
+	c.Changed = true
+	return replyChanged, c.SetScore(field, keyspace.Score(at))
 }
 
 // parseFieldTime reads a field's lifetime, which unlike a key's may not be negative.
@@ -89,13 +90,13 @@ func hexpire(name string, unit timeUnit) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		return x.with(args[1], hashKind, func(c *collection) error {
+		return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
 			return x.eachName(fields, func(field []byte) (err error) {
 				var reply int64 = replyUnmet
-				if old, exists := c.fieldExpiry(field); !exists {
+				if old, exists := fieldExpiry(c, field); !exists {
 					reply = replyAbsent
 				} else if condition.allows(old, at) {
-					reply, err = c.expireField(field, at)
+					reply, err = expireField(x, c, field, at)
 				}
 				_ = x.integer(reply)
 				return err
@@ -106,21 +107,21 @@ func hexpire(name string, unit timeUnit) func(*request, Args) error {
 
 // onFields adapts a command of the form "key FIELDS n field...". It replies for
 // the fields that have no expiry, and asks answer about the others.
-func onFields(mismatch error, answer func(c *collection, field []byte, at cluster.Millis) int64) func(*request, Args) error {
+func onFields(mismatch error, answer func(x *request, c *keyspace.Collection, field []byte, at cluster.Millis) int64) func(*request, Args) error {
 	return func(x *request, args Args) error {
 		fields, err := parseFields(args[3:], 1, mismatch)
 		if err != nil {
 			return err
 		}
-		return x.with(args[1], hashKind, func(c *collection) error {
+		return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
 			return x.eachName(fields, func(field []byte) error {
-				switch at, exists := c.fieldExpiry(field); {
+				switch at, exists := fieldExpiry(c, field); {
 				case !exists:
 					return x.integer(replyAbsent)
 				case at == 0:
 					return x.integer(replyForever)
 				default:
-					return x.integer(answer(c, field, at))
+					return x.integer(answer(x, c, field, at))
 				}
 			})
 		})
@@ -128,11 +129,13 @@ func onFields(mismatch error, answer func(c *collection, field []byte, at cluste
 }
 
 func httl(unit timeUnit) func(*request, Args) error {
-	return onFields(ErrSyntax, func(c *collection, _ []byte, at cluster.Millis) int64 { return c.x.spell(at, unit) })
+	return onFields(ErrSyntax, func(x *request, _ *keyspace.Collection, _ []byte, at cluster.Millis) int64 {
+		return x.spell(at, unit)
+	})
 }
 
-func hpersist(c *collection, field []byte, _ cluster.Millis) int64 {
-	c.unscore(field)
+func hpersist(_ *request, c *keyspace.Collection, field []byte, _ cluster.Millis) int64 {
+	c.Unscore(field)
 	return replyChanged
 }
 
@@ -158,19 +161,19 @@ func parseFieldOptions(args Args, allowed []string, step int) (o fieldOptions, e
 }
 
 // retime returns what gives a field the lifetime that the options name, or else the default.
-func (o *fieldOptions) retime(c *collection, name, byDefault string) (func(field []byte) error, error) {
+func (o *fieldOptions) retime(x *request, c *keyspace.Collection, name, byDefault string) (func(field []byte) error, error) {
 	if o.time != nil {
-		at, err := c.x.parseFieldTime(name, o.time, timeUnits[o.lifetime])
-		o.over = at <= lapsedUntil(c.x)
+		at, err := x.parseFieldTime(name, o.time, timeUnits[o.lifetime])
+		o.over = at <= x.LapsedUntil()
 		return func(field []byte) error {
-			_, err := c.expireField(field, at)
+			_, err := expireField(x, c, field, at)
 			return err
 		}, err
 	}
 	persist := o.lifetime == "persist" || (o.lifetime == "" && byDefault == "persist")
 	return func(field []byte) error {
 		if persist {
-			c.unscore(field)
+			c.Unscore(field)
 		}
 		return nil
 	}, nil
@@ -181,13 +184,13 @@ func hgetex(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	return x.with(args[1], hashKind, func(c *collection) error {
-		retime, err := o.retime(c, "hgetex", "keepttl")
+	return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
+		retime, err := o.retime(x, c, "hgetex", "keepttl")
 		if err != nil {
 			return err
 		}
 		return x.eachName(o.fields, func(field []byte) error {
-			value, exists := c.get(field)
+			value, exists := c.Get(field)
 			if _ = x.bulkOrNull(value, exists); !exists {
 				return nil
 			}
@@ -201,25 +204,25 @@ func hsetex(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	return x.with(args[1], hashKind, func(c *collection) error {
-		if (o.condition == "nx" && c.exists()) || (o.condition == "xx" && !c.exists()) {
+	return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
+		if (o.condition == "nx" && c.Exists()) || (o.condition == "xx" && !c.Exists()) {
 			return x.integer(0)
 		}
-		retime, err := o.retime(c, "hsetex", "persist")
+		retime, err := o.retime(x, c, "hsetex", "persist")
 		if err != nil {
 			return err
 		}
-		for i := 0; i < len(o.fields) && o.fieldCondition != "" && x.exceeded() == nil; i += 2 {
-			if _, exists := c.get(o.fields[i]); exists != (o.fieldCondition == "fxx") {
+		for i := 0; i < len(o.fields) && o.fieldCondition != "" && x.Exceeded() == nil; i += 2 {
+			if _, exists := c.Get(o.fields[i]); exists != (o.fieldCondition == "fxx") {
 				return x.integer(0)
 			}
 		}
 		for pair := range slices.Chunk(o.fields, 2) {
-			if err := x.exceeded(); err != nil {
+			if err := x.Exceeded(); err != nil {
 				return err
 			} else if o.over {
-				c.unset(pair[0])
-			} else if _, err := c.set(pair[0], pair[1]); err != nil {
+				c.Unset(pair[0])
+			} else if _, err := c.Set(pair[0], pair[1]); err != nil {
 				return err
 			} else if err := retime(pair[0]); err != nil {
 				return err

@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -33,7 +34,7 @@ const MaxParts = 1000
 // watchedRun is the Load.Run of entries with tokens, which keeps their pieces apart from the follower's.
 const watchedRun = 1
 
-// ofFollow starts the names of a follow's heads, among stagedRows.
+// ofFollow starts the names of a follow's heads, among keyspace.StagedRows.
 const ofFollow = 0xf9
 
 var pactName, planName, cutOverName = []byte{ofFollow}, []byte{ofFollow, 1}, []byte{ofFollow, 2}
@@ -172,7 +173,7 @@ func Timeless(args Args) Args { return append(Words("_timeless"), args...) }
 
 // timeless is "_timeless command...".
 func timeless(x *request, args Args) error {
-	if x.Writable || x.following {
+	if x.Writable || x.Following {
 		return errMalformed
 	}
 	defer follower{x}.begin()()
@@ -185,17 +186,8 @@ type follower struct{ x *request }
 // begin lets commands pass the door, and keeps lifetimes from ending, until its result is called.
 func (f follower) begin() (end func()) {
 	x, notify := f.x, f.x.Notify
-	x.following, x.Notify = true, 0
-	return func() { x.following, x.Notify = false, notify }
-}
-
-// lapsedUntil is the time up to which lifetimes have ended. Only the source ends those of a follower's keys:
-// a renewal may be on its way.
-func lapsedUntil(x *request) cluster.Millis {
-	if x.following {
-		return 0
-	}
-	return x.Now
+	x.Following, x.Notify = true, 0
+	return func() { x.Following, x.Notify = false, notify }
 }
 
 // passesDoor reports whether a shut shard takes a write. These change no key, or finish what began before it was shut.
@@ -212,29 +204,29 @@ func runShutOut(x *request, spec *Spec, args Args) error {
 	if spec.Has(Write) {
 		return ErrShut
 	}
-	before := x.mark()
+	before := x.Savepoint()
 	err := runAdmitted(x, spec, args)
-	if len(x.Tx.Changes()) > before.changes {
-		x.undo(before)
+	if len(x.Tx.Changes()) > before.Changes {
+		x.Undo(before)
 		return cmp.Or(err, error(ErrShut))
 	}
 	return err
 }
 
 // spared reports whether the sweep must leave a head alone, however long ago it expired.
-func spared(x *request, h *head) bool {
-	return (x.Shut && h.class == keyRows) || awaitsHorizon(x, h)
+func spared(x *request, h *keyspace.Head) bool {
+	return (x.Shut && h.Class == keyspace.KeyRows) || awaitsHorizon(x, h)
 }
 
-func (f follower) store(h *head, payload []byte) {
-	h.kind, h.payload = stringKind, payload
-	f.x.save(h)
+func (f follower) store(h *keyspace.Head, payload []byte) {
+	h.Kind, h.Payload = keyspace.StringKind, payload
+	f.x.Save(h)
 }
 
 // enterPact is "_pact pact".
 func enterPact(x *request, args Args) error {
-	h, err := marks{x}.row(pactName)
-	own, asked := DecodePact(h.payload), DecodePact(args[1])
+	h, err := x.ShardRow(pactName)
+	own, asked := DecodePact(h.Payload), DecodePact(args[1])
 	switch {
 	case err != nil:
 		return err
@@ -257,40 +249,40 @@ func enterPact(x *request, args Args) error {
 	}
 	asked.Runner = max(asked.Runner, own.Runner)
 	follower{x}.store(&h, asked.encode())
-	return x.bulk(h.payload)
+	return x.bulk(h.Payload)
 }
 
 // swapCutOver is "_cutover expected notes [pact]".
 func swapCutOver(x *request, args Args) error {
-	h, err := marks{x}.row(cutOverName)
-	switch replied := len(x.out); {
+	h, err := x.ShardRow(cutOverName)
+	switch replied := len(x.Out); {
 	case err != nil:
 		return err
 	case !x.Operator:
 		return errNoOperator
-	case !bytes.Equal(h.payload, args[1]) || bytes.Equal(args[1], args[2]):
-		return x.bulk(h.payload)
+	case !bytes.Equal(h.Payload, args[1]) || bytes.Equal(args[1], args[2]):
+		return x.bulk(h.Payload)
 	case len(args) > 3:
 		if err := enterPact(x, args[2:]); err != nil {
 			return err
 		}
-		x.out = x.out[:replied]
+		x.Out = x.Out[:replied]
 	}
 	follower{x}.store(&h, args[2])
-	return x.bulk(h.payload)
+	return x.bulk(h.Payload)
 }
 
 // tellPlan is "_planned".
 func tellPlan(x *request, _ Args) error {
-	x.out = resp.AppendArray(x.out, 2)
+	x.Out = resp.AppendArray(x.Out, 2)
 	return forEach(x, Args{pactName, planName}, func(name []byte) error {
-		h, err := marks{x}.row(name)
+		h, err := x.ShardRow(name)
 		if bytes.Equal(name, pactName) && x.Shut {
-			p := DecodePact(h.payload)
+			p := DecodePact(h.Payload)
 			p.Stage = cmp.Or(p.Stage, Ending) // a recovery has shut it, and no follower has come since
-			h.payload = p.encode()
+			h.Payload = p.encode()
 		}
-		return cmp.Or(err, x.bulk(h.payload))
+		return cmp.Or(err, x.bulk(h.Payload))
 	})
 }
 
@@ -299,8 +291,8 @@ func authored(run func(x *request, reached *uint64, position uint64, args Args) 
 	return func(x *request, args Args) error {
 		r := codec.NewReader(args[1])
 		a, position := Author{r.Uint(), r.Uint()}, r.Uint()
-		h, err := marks{x}.row(pactName)
-		p := DecodePact(h.payload)
+		h, err := x.ShardRow(pactName)
+		p := DecodePact(h.Payload)
 		switch {
 		case err != nil:
 			return err
@@ -325,7 +317,7 @@ func authored(run func(x *request, reached *uint64, position uint64, args Args) 
 
 // savePlan is "_plan author plan".
 func savePlan(x *request, _ *uint64, _ uint64, args Args) error {
-	h, err := marks{x}.row(planName)
+	h, err := x.ShardRow(planName)
 	if err != nil {
 		return err
 	}
@@ -343,7 +335,7 @@ func followChanges(x *request, reached *uint64, _ uint64, args Args) (err error)
 		} else if position <= *reached {
 			continue
 		}
-		if err := cmp.Or(follower{x}.change(DB(db), words), x.exceeded()); err != nil {
+		if err := cmp.Or(follower{x}.change(DB(db), words), x.Exceeded()); err != nil {
 			return err
 		} else if !partial {
 			*reached = position
@@ -354,7 +346,7 @@ func followChanges(x *request, reached *uint64, _ uint64, args Args) (err error)
 
 // change makes one, and names it if that fails.
 func (f follower) change(db DB, words Args) error {
-	x, replied := f.x, len(f.x.out)
+	x, replied := f.x, len(f.x.Out)
 	if db == Databases {
 		e, err := DecodeEntry(words[0])
 		if err != nil || !e.IsKey() {
@@ -363,7 +355,7 @@ func (f follower) change(db DB, words Args) error {
 		r := restorer{x: x, Load: Load{Overwrite: true}}
 		for _, token := range words[1:] {
 			if same, err := watchesHold(x, token); !same {
-				x.out = x.out[:replied]
+				x.Out = x.Out[:replied]
 				return err
 			}
 			r.Run = watchedRun
@@ -373,13 +365,13 @@ func (f follower) change(db DB, words Args) error {
 		}
 		return nil
 	}
-	x.db = db
-	held, lent := x.held, x.nodes.lent
+	x.DB = keyspace.DB(db)
+	borrowed := x.Borrowed()
 	if err := x.run(Lookup(words[0]), words); err != nil {
 		return Errorf("%.128q in database %d: %v", words[:min(len(words), 2)], db, err)
 	}
-	x.out, x.held = x.out[:replied], held
-	x.nodes.recall(lent)
+	x.Out = x.Out[:replied]
+	x.GiveBack(borrowed)
 	return nil
 }
 
@@ -402,8 +394,8 @@ func wipeStep(x *request, reached *uint64, position uint64, args Args) error {
 		r := codec.NewReader(args[3])
 		upTo = r.Uint()
 	}
-	next, err := removeSome(x, args[2], func(h *head) bool {
-		return h.class == keyRows && h.stored.stamp <= upTo && (db == Databases || db == h.db) && slots.Has(RedisSlot(h.name))
+	next, err := x.RemoveSome(args[2], func(h *keyspace.Head) bool {
+		return h.Class == keyspace.KeyRows && h.Stored.Stamp <= upTo && (db == Databases || db == DB(h.DB)) && slots.Has(RedisSlot(h.Name))
 	})
 	if *reached = position - 1; next == nil { // no request that was given up may land between two steps
 		*reached = position

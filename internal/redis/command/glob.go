@@ -1,5 +1,7 @@
 package command
 
+import "github.com/spotkv/spotkv/internal/redis/keyspace"
+
 // Match reports whether text fits one of Redis's glob patterns.
 func Match(pattern, text []byte) bool {
 	// Only the latest star is ever retried, so no pattern takes exponential time.
@@ -60,6 +62,6 @@ func matchByte(p []byte, b byte) (rest []byte, ok bool) {
 
 // match is Match, counted as work.
 func (x *request) match(pattern, text []byte) bool {
-	x.work += len(pattern) * len(text) / workBytes
+	x.Work += len(pattern) * len(text) / keyspace.WorkBytes
 	return Match(pattern, text)
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"strconv"
 
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -12,15 +13,15 @@ func setFields(name string) func(*request, Args) error {
 		if len(args)%2 != 0 {
 			return ArityError(name)
 		}
-		return x.with(args[1], hashKind, func(c *collection) error {
+		return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
 			var added int64
 			for i := 2; i < len(args); i += 2 {
-				if isNew, err := c.set(args[i], args[i+1]); err != nil {
+				if isNew, err := c.Set(args[i], args[i+1]); err != nil {
 					return err
 				} else if isNew {
 					added++
 				}
-				c.unscore(args[i])
+				c.Unscore(args[i])
 			}
 			if name == "hmset" {
 				return x.ok()
@@ -30,40 +31,40 @@ func setFields(name string) func(*request, Args) error {
 	}
 }
 
-func hsetnx(x *request, c *collection, args Args) (err error) {
-	_, exists := c.get(args[2])
+func hsetnx(x *request, c *keyspace.Collection, args Args) (err error) {
+	_, exists := c.Get(args[2])
 	if !exists {
-		_, err = c.set(args[2], args[3])
+		_, err = c.Set(args[2], args[3])
 	}
 	_ = x.boolean(!exists)
 	return err
 }
 
-func hget(x *request, c *collection, args Args) error { return x.bulkOrNull(c.get(args[2])) }
+func hget(x *request, c *keyspace.Collection, args Args) error { return x.bulkOrNull(c.Get(args[2])) }
 
-func hstrlen(x *request, c *collection, args Args) error {
-	value, _ := c.get(args[2])
+func hstrlen(x *request, c *keyspace.Collection, args Args) error {
+	value, _ := c.Get(args[2])
 	return x.integer(int64(len(value)))
 }
 
-func hmget(x *request, c *collection, args Args) error {
-	return x.eachName(args[2:], func(field []byte) error { return x.bulkOrNull(c.get(field)) })
+func hmget(x *request, c *keyspace.Collection, args Args) error {
+	return x.eachName(args[2:], func(field []byte) error { return x.bulkOrNull(c.Get(field)) })
 }
 
 // hlist returns HKEYS, HVALS or HGETALL.
 func hlist(names, values bool) func(*request, Args) error {
-	return onCollection(hashKind, func(x *request, c *collection, _ Args) error {
+	return onCollection(keyspace.HashKind, func(x *request, c *keyspace.Collection, _ Args) error {
 		if names && values {
-			x.out = x.proto.AppendMap(x.out, c.len())
+			x.Out = x.proto.AppendMap(x.Out, c.Len())
 		} else {
-			x.out = resp.AppendArray(x.out, c.len())
+			x.Out = resp.AppendArray(x.Out, c.Len())
 		}
-		c.scan(func(_ uint32, field, value []byte) bool {
+		c.Scan(func(_ uint32, field, value []byte) bool {
 			if names {
-				x.out = resp.AppendBulk(x.out, field)
+				x.Out = resp.AppendBulk(x.Out, field)
 			}
 			if values {
-				x.out = resp.AppendBulk(x.out, value)
+				x.Out = resp.AppendBulk(x.Out, value)
 			}
 			return true
 		})
@@ -76,11 +77,11 @@ func hincrby(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	return x.with(args[1], hashKind, func(c *collection) error {
-		old, exists := c.get(args[2])
+	return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
+		old, exists := c.Get(args[2])
 		sum, err := addInt(old, exists, by, resp.Error("ERR hash value is not an integer"))
 		if err == nil {
-			_, err = c.set(args[2], strconv.AppendInt(nil, sum, 10))
+			_, err = c.Set(args[2], strconv.AppendInt(nil, sum, 10))
 		}
 		_ = x.integer(sum)
 		return err
@@ -95,11 +96,11 @@ func hincrbyfloat(x *request, args Args) error {
 	if by.IsInf() {
 		return Errorf("value is NaN or Infinity")
 	}
-	return x.with(args[1], hashKind, func(c *collection) error {
-		old, exists := c.get(args[2])
+	return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
+		old, exists := c.Get(args[2])
 		sum, err := x.addFloat(old, exists, by, resp.Error("ERR hash value is not a float"))
 		if err == nil {
-			_, err = c.set(args[2], sum)
+			_, err = c.Set(args[2], sum)
 		}
 		_ = x.bulk(sum)
 		return err
@@ -111,10 +112,10 @@ func hgetdel(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	return x.with(args[1], hashKind, func(c *collection) error {
+	return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
 		return x.eachName(fields, func(field []byte) error {
-			_ = x.bulkOrNull(c.get(field))
-			c.unset(field)
+			_ = x.bulkOrNull(c.Get(field))
+			c.Unset(field)
 			return nil
 		})
 	})

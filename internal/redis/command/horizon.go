@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -28,8 +29,8 @@ const (
 )
 
 var (
-	horizonName = []byte{ofNote, 'h'}
-	errTooOld   = pastLimit("the gateway's token is older than its shard remembers")
+	horizonName = []byte{keyspace.OfNote, 'h'}
+	errTooOld   = keyspace.PastLimit("the gateway's token is older than its shard remembers")
 )
 
 // bornAt returns the birth of a dated token, and zero for any other.
@@ -44,23 +45,23 @@ func bornAt(token []byte) cluster.Millis {
 // IsDated reports whether a token is dated. Its request is always the same, so only the first key's tag can have its record.
 func IsDated(token []byte) bool { return bornAt(token) != 0 }
 
-// bornAt is zero unless the head is a dated token's.
-func (h *head) bornAt() cluster.Millis {
-	if !h.isToken() {
+// tokenBirth is zero unless the head is a dated token's.
+func tokenBirth(h *keyspace.Head) cluster.Millis {
+	if !h.IsToken() {
 		return 0
 	}
-	return bornAt(h.name[1:])
+	return bornAt(h.Name[1:])
 }
 
 // horizon is a shard's, in a row at its first hash.
 type horizon struct {
-	row         head
+	row         keyspace.Head
 	at, movedAt cluster.Millis
 }
 
 func loadHorizon(x *request) (horizon, error) {
-	row, err := marks{x}.row(horizonName)
-	r := codec.NewReader(row.payload)
+	row, err := x.ShardRow(horizonName)
+	r := codec.NewReader(row.Payload)
 	return horizon{row, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}, err
 }
 
@@ -73,23 +74,23 @@ func moveHorizon(x *request) {
 		return
 	}
 	at := max(z.at, z.movedAt.Add(-HiddenTokenLife))
-	z.row.kind, z.row.payload = stringKind, codec.AppendUints(nil, uint64(at), uint64(x.Now))
-	x.save(&z.row)
+	z.row.Kind, z.row.Payload = keyspace.StringKind, codec.AppendUints(nil, uint64(at), uint64(x.Now))
+	x.Save(&z.row)
 }
 
 // awaitsHorizon reports whether a head is a dated token that the sweep can neither remove nor move the horizon for.
-func awaitsHorizon(x *request, h *head) bool {
-	if h.bornAt() == 0 {
+func awaitsHorizon(x *request, h *keyspace.Head) bool {
+	if tokenBirth(h) == 0 {
 		return false
 	}
 	z, err := loadHorizon(x)
-	return err != nil || (h.bornAt() > z.at && !z.mayMove(x.Now))
+	return err != nil || (tokenBirth(h) > z.at && !z.mayMove(x.Now))
 }
 
 // findDated is Once.find for a dated token. On an image, the shard has admitted the token when it handed out its row.
-func findDated(x *request, token, key []byte) (head, error) {
-	h, err := x.loadHead(tokenHead(token, cluster.Hash(key)))
-	h.record = h.stored
+func findDated(x *request, token, key []byte) (keyspace.Head, error) {
+	h, err := x.LoadHead(tokenHead(token, cluster.Hash(key)))
+	h.Record = h.Stored
 	if err != nil || x.image() != nil {
 		return h, err
 	}
@@ -97,15 +98,15 @@ func findDated(x *request, token, key []byte) (head, error) {
 }
 
 // admitToken refuses the whole request if a head is a dated token whose record may have been swept.
-func admitToken(x *request, h *head) error {
-	if h.bornAt() == 0 || h.size > 0 {
+func admitToken(x *request, h *keyspace.Head) error {
+	if tokenBirth(h) == 0 || h.Size > 0 {
 		return nil
 	}
 	z, err := loadHorizon(x)
-	if err != nil || h.bornAt() > z.at {
+	if err != nil || tokenBirth(h) > z.at {
 		return err
 	}
-	x.refused = cmp.Or(x.refused, errTooOld)
+	x.Refused = cmp.Or(x.Refused, errTooOld)
 	return errTooOld
 }
 

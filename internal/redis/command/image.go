@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // An image is a partial copy of several shards' rows, on which one node runs commands that need them all.
@@ -31,14 +32,14 @@ const imageRowOverhead = 5
 const imageShardFields = 7
 
 // shapeIn returns the shape in a key's row, which is empty unless that is a collection.
-func shapeIn(head []byte) shape {
-	rec, _ := decodeRecord(head)
-	s, _ := rec.decodeShape()
+func shapeIn(head []byte) keyspace.Shape {
+	rec, _ := keyspace.DecodeRecord(head)
+	s, _ := rec.DecodeShape()
 	return s
 }
 
 // imageBytes is about what a collection's rows take in an image.
-func (s *shape) imageBytes() int { return int(s.rowBytes()) + imageRowOverhead*s.allRows() }
+func imageBytes(s *keyspace.Shape) int { return int(s.RowBytes()) + imageRowOverhead*s.AllRows() }
 
 func appendImageSpan(dst []byte, s rows.Span) []byte {
 	return codec.AppendBytes(codec.AppendBytes(append(dst, imageSpan), s.Lo), s.Hi)
@@ -171,8 +172,8 @@ func (m *image) shardOf(hash uint64) *shardState {
 func (m *image) extent(row []byte) (end []byte) {
 	if m.here.has(row) {
 		return m.here.call.Span.Hi
-	} else if class(row[nameOffset-1]) == memberRows && binary.BigEndian.Uint64(row[nameOffset:]) == m.shardOf(rowHash(row)).stamp {
-		return ownerID(row[nameOffset:]).appendKey(nil, rowHash(row), parts) // these commands have made its owner
+	} else if keyspace.Class(row[keyspace.NameOffset-1]) == keyspace.MemberRows && binary.BigEndian.Uint64(row[keyspace.NameOffset:]) == m.shardOf(keyspace.RowHash(row)).stamp {
+		return keyspace.OwnerID(row[keyspace.NameOffset:]).End(keyspace.RowHash(row)) // these commands have made its owner
 	}
 	after := sort.Search(len(m.known), func(i int) bool { return bytes.Compare(row, m.known[i].Lo) < 0 })
 	if after > 0 && m.known[after-1].Contains(row) {
@@ -181,8 +182,8 @@ func (m *image) extent(row []byte) (end []byte) {
 	return nil
 }
 
-// covers reports whether the image has all of a span's rows.
-func (m *image) covers(span rows.Span) bool {
+// Covers implements keyspace.Image.
+func (m *image) Covers(span rows.Span) bool {
 	return bytes.Compare(m.extent(span.Lo), span.Hi) >= 0
 }
 
@@ -244,24 +245,14 @@ func (x *request) image() *image {
 	return x.sharing.image
 }
 
-// lacksRows reports whether the running command has missed a row of its image, so that its result is thrown away.
-func (x *request) lacksRows() bool { return x.image() != nil && x.image().lacking }
-
-// stampFor returns the request's stamp in the shard of a hash.
-func (x *request) stampFor(hash uint64) uint64 {
-	if m := x.image(); m != nil {
-		return m.shardOf(hash).stamp
-	}
-	return x.Stamp
+// ShardOf implements keyspace.Image.
+func (m *image) ShardOf(hash uint64) (first, stamp uint64) {
+	s := m.shardOf(hash)
+	return s.first, s.stamp
 }
 
-// firstHashOf returns the first hash in the shard of another.
-func (x *request) firstHashOf(hash uint64) uint64 {
-	if m := x.image(); m != nil {
-		return m.shardOf(hash).first
-	}
-	return rowHash(x.Span.Lo)
-}
+// Lacking implements keyspace.Image.
+func (m *image) Lacking() bool { return m.lacking }
 
-// atHand reports whether a span's rows can be read without fetching them from another shard.
-func (x *request) atHand(span rows.Span) bool { return x.image() == nil || x.image().covers(span) }
+// NoteAdded implements keyspace.Image.
+func (m *image) NoteAdded(change, bytes int) { m.added = append(m.added[:change], bytes) }

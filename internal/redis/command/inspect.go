@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -34,46 +35,46 @@ func object(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	h, err := x.load(args[2])
+	h, err := x.Load(args[2])
 	switch {
 	case err != nil:
 		return err
-	case !h.exists():
+	case !h.Exists():
 		return x.null()
 	case sub == "refcount":
 		return x.integer(1)
 	case sub == "encoding":
-		return x.bulk([]byte(h.encoding()))
+		return x.bulk([]byte(encodingOf(&h)))
 	}
 	return Errorf("spotkv evicts nothing, and does not track when or how often a key is read")
 }
 
-// encoding is the nearest of Redis's names: listpack for a collection that lies in one row.
-func (h *head) encoding() string {
-	if h.kind == stringKind {
-		if _, ok := resp.ParseInt(h.payload); ok {
+// encodingOf is the nearest of Redis's names: listpack for a collection that lies in one row.
+func encodingOf(h *keyspace.Head) string {
+	if h.Kind == keyspace.StringKind {
+		if _, ok := resp.ParseInt(h.Payload); ok {
 			return "int"
-		} else if len(h.payload) <= embeddedBytes {
+		} else if len(h.Payload) <= embeddedBytes {
 			return "embstr"
 		}
 		return "raw"
 	}
-	switch s, _ := h.decodeShape(); {
-	case h.kind == streamKind:
+	switch s, _ := h.DecodeShape(); {
+	case h.Kind == keyspace.StreamKind:
 		return "stream"
-	case s.allRows() == 0:
+	case s.AllRows() == 0:
 		return "listpack"
-	case h.kind == listKind:
+	case h.Kind == keyspace.ListKind:
 		return "quicklist"
-	case h.kind == sortedSetKind:
+	case h.Kind == keyspace.SortedSetKind:
 		return "skiplist"
 	}
 	return "hashtable"
 }
 
 // storedBytes is the size of a key's rows, within a few bytes for each node.
-func (h *head) storedBytes() int64 {
-	return int64(h.size) + h.ownedBytes()
+func storedBytes(h *keyspace.Head) int64 {
+	return int64(h.Size) + h.OwnedBytes()
 }
 
 func memory(x *request, args Args) error {
@@ -90,14 +91,14 @@ func memory(x *request, args Args) error {
 			return ErrSyntax
 		}
 	}
-	h, err := x.load(args[2])
+	h, err := x.Load(args[2])
 	switch {
 	case err != nil:
 		return err
-	case !h.exists():
+	case !h.Exists():
 		return x.null()
 	}
-	return x.integer(h.storedBytes())
+	return x.integer(storedBytes(&h))
 }
 
 // savedReplicas is how many replicas beside one hold a write by the time it is acknowledged.
@@ -125,6 +126,6 @@ func waitAOF(x *request, args Args) error {
 	if _, err := parseIntIn(args[1], 0, 1); err != nil {
 		return err
 	}
-	x.out = resp.AppendInt(resp.AppendArray(x.out, 2), 1)
+	x.Out = resp.AppendInt(resp.AppendArray(x.Out, 2), 1)
 	return wait(x, args[1:])
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -27,7 +28,7 @@ var (
 func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
 	at, ok = cluster.Millis(n*u.millis), n >= math.MinInt64/u.millis
 	if u.absolute {
-		return shifted(at, x.Ahead-x.Lead), ok && n <= math.MaxInt64/u.millis
+		return keyspace.Shifted(at, x.Ahead-x.Lead), ok && n <= math.MaxInt64/u.millis
 	}
 	return at + x.Now, ok && n <= (math.MaxInt64-int64(x.Now))/u.millis
 }
@@ -36,7 +37,7 @@ func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
 func (x *request) spell(at cluster.Millis, u timeUnit) int64 {
 	n := at - x.Now
 	if u.absolute {
-		n = shifted(at, x.Lead)
+		n = keyspace.Shifted(at, x.Lead)
 	}
 	return int64((uint64(n) + uint64(u.millis/2)) / uint64(u.millis))
 }
@@ -44,9 +45,9 @@ func (x *request) spell(at cluster.Millis, u timeUnit) int64 {
 func expireTimeError(name string) error { return Errorf("invalid expire time in '%s' command", name) }
 
 // onKey adapts a command whose first argument is a key of any type.
-func onKey(run func(*request, head) error) func(*request, Args) error {
+func onKey(run func(*request, keyspace.Head) error) func(*request, Args) error {
 	return func(x *request, args Args) error {
-		h, err := x.load(args[1])
+		h, err := x.Load(args[1])
 		if err != nil {
 			return err
 		}
@@ -59,13 +60,13 @@ func countKeys(remove bool) func(*request, Args) error {
 	return func(x *request, args Args) error {
 		var n int64
 		for _, key := range args[1:] {
-			h, err := x.load(key)
+			h, err := x.Load(key)
 			if err != nil {
 				return err
 			}
-			if h.exists() {
+			if h.Exists() {
 				if n++; remove {
-					x.remove(&h)
+					x.Remove(&h)
 				}
 			}
 		}
@@ -73,28 +74,28 @@ func countKeys(remove bool) func(*request, Args) error {
 	}
 }
 
-func typeOf(x *request, h head) error {
-	x.out = resp.AppendSimple(x.out, h.kind.String())
+func typeOf(x *request, h keyspace.Head) error {
+	x.Out = resp.AppendSimple(x.Out, h.Kind.String())
 	return nil
 }
 
 func ttl(unit timeUnit) func(*request, Args) error {
-	return onKey(func(x *request, h head) error {
+	return onKey(func(x *request, h keyspace.Head) error {
 		switch {
-		case !h.exists():
+		case !h.Exists():
 			return x.integer(replyAbsent)
-		case h.expiry == 0:
+		case h.Expiry == 0:
 			return x.integer(replyForever)
 		}
-		return x.integer(x.spell(h.expiry, unit))
+		return x.integer(x.spell(h.Expiry, unit))
 	})
 }
 
-func persist(x *request, h head) error {
-	expires := h.exists() && h.expiry != 0
+func persist(x *request, h keyspace.Head) error {
+	expires := h.Exists() && h.Expiry != 0
 	if expires {
-		h.expiry = 0
-		x.save(&h)
+		h.Expiry = 0
+		x.Save(&h)
 	}
 	return x.boolean(expires)
 }
@@ -139,14 +140,14 @@ func expire(name string, unit timeUnit) func(*request, Args) error {
 		if !ok {
 			return expireTimeError(name)
 		}
-		h, err := x.load(args[1])
+		h, err := x.Load(args[1])
 		if err != nil {
 			return err
 		}
-		if !h.exists() || !condition.allows(h.expiry, at) {
+		if !h.Exists() || !condition.allows(h.Expiry, at) {
 			return x.integer(0)
 		}
-		x.saveUntil(&h, at)
+		x.SaveUntil(&h, at)
 		return x.integer(1)
 	}
 }
@@ -167,20 +168,20 @@ func renamenx(x *request, args Args) error {
 }
 
 func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err error) {
-	from, to, err := x.loadBoth(fromKey, x.db, toKey)
+	from, to, err := x.loadBoth(fromKey, x.DB, toKey)
 	switch {
 	case err != nil:
 		return false, err
-	case !from.exists():
+	case !from.Exists():
 		return false, errNoKey
-	case bytes.Equal(fromKey, toKey) || (to.exists() && !overwrite):
+	case bytes.Equal(fromKey, toKey) || (to.Exists() && !overwrite):
 		return false, nil
-	case from.hash != to.hash: // a collection's rows lie at its key's hash
+	case from.Hash != to.Hash: // a collection's rows lie at its key's hash
 		err = x.copyValue(&from, &to)
-		x.remove(&from)
+		x.Remove(&from)
 		return true, err
 	}
-	x.transfer(&from, &to)
+	x.Transfer(&from, &to)
 	return true, nil
 }
 
@@ -189,7 +190,7 @@ func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err e
 func ping(x *request, args Args) error {
 	switch len(args) {
 	case 1:
-		x.out = resp.AppendSimple(x.out, "PONG")
+		x.Out = resp.AppendSimple(x.Out, "PONG")
 		return nil
 	case 2:
 		return x.bulk(args[1])
@@ -218,6 +219,29 @@ func timeNow(x *request, _ Args) error {
 		x.instant = x.Clock.Read(x.Now)
 	}
 	date := x.instant + eval.MicrosOf(lead)
-	x.out = resp.AppendCommand(x.out, strconv.FormatInt(int64(date/1e6), 10), strconv.FormatInt(int64(date%1e6), 10))
+	x.Out = resp.AppendCommand(x.Out, strconv.FormatInt(int64(date/1e6), 10), strconv.FormatInt(int64(date%1e6), 10))
 	return nil
+}
+
+// removal adapts a command that only removes members. It may still add bytes, as
+// when a longer member becomes the first of a node, but a full machine must take it.
+func removal(run func(*request, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		before, stored := x.AddedBytes-x.ExcusedBytes, x.StoredBytes
+		err := run(x, args)
+		x.ExcusedBytes, x.StoredBytes = max(x.ExcusedBytes, x.AddedBytes-before), stored
+		return err
+	}
+}
+
+// retiming adapts a command that sets the lifetimes of fields. With one that has passed it is a removal.
+func retiming(run func(*request, Args) error) func(*request, Args) error {
+	return func(x *request, args Args) error {
+		added, stored := x.AddedBytes, x.StoredBytes
+		err := run(x, args)
+		if x.AddedBytes < added {
+			x.StoredBytes = stored
+		}
+		return err
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -26,12 +27,12 @@ const (
 	slotBits   = 64 - cursorBits
 )
 
-func slotOf(rowKey []byte) uint64 { return rowHash(rowKey) >> slotBits }
+func slotOf(rowKey []byte) uint64 { return keyspace.RowHash(rowKey) >> slotBits }
 
 func slotStart(slot uint64) []byte { return cluster.AppendRowPrefix(nil, slot<<slotBits) }
 
 func startsSlot(rowKey []byte) bool {
-	return len(rowKey) == cluster.RowPrefixLen && rowHash(rowKey)%(1<<slotBits) == 0
+	return len(rowKey) == cluster.RowPrefixLen && keyspace.RowHash(rowKey)%(1<<slotBits) == 0
 }
 
 // Keyspace carries out the commands that visit every shard, in bounded steps.
@@ -64,14 +65,14 @@ func parseCursor(arg []byte) (uint64, error) {
 }
 
 // parseScanOptions takes the family that is scanned, or absent for the keys.
-func parseScanOptions(args Args, of kind) (scanOptions, error) {
+func parseScanOptions(args Args, of keyspace.Kind) (scanOptions, error) {
 	o := scanOptions{pattern: []byte("*"), count: 10}
 	for ; len(args) > 0; args = args[1:] {
 		word := args[0]
 		switch noValues, noScores := Is(word, "novalues"), Is(word, "noscores"); {
-		case noValues && of != hashKind:
+		case noValues && of != keyspace.HashKind:
 			return o, Errorf("NOVALUES option can only be used in HSCAN")
-		case noScores && of != sortedSetKind:
+		case noScores && of != keyspace.SortedSetKind:
 			return o, Errorf("NOSCORES option can only be used in ZSCAN")
 		case noValues || noScores:
 			o.namesOnly = true
@@ -83,17 +84,17 @@ func parseScanOptions(args Args, of kind) (scanOptions, error) {
 		switch value := args[0]; {
 		case Is(word, "match"):
 			if o.pattern = value; len(value) > MaxPatternBytes {
-				return o, pastLimit("the pattern exceeds the limit of %d bytes", MaxPatternBytes)
+				return o, keyspace.PastLimit("the pattern exceeds the limit of %d bytes", MaxPatternBytes)
 			}
 		case Is(word, "count"):
 			n, err := parseInt(value)
 			if err != nil {
 				return o, err
 			}
-			if o.count = int(min(n, stepKeys)); n < 1 {
+			if o.count = int(min(n, keyspace.StepKeys)); n < 1 {
 				return o, ErrSyntax
 			}
-		case Is(word, "type") && of == absent:
+		case Is(word, "type") && of == keyspace.Absent:
 			known := []string{"string", "hash", "list", "set", "zset", "stream"}
 			if o.kind = value; !slices.ContainsFunc(known, func(name string) bool { return Is(value, name) }) {
 				return o, Errorf("unknown type name '%.128s'", value)
@@ -126,7 +127,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	if cursor, err = parseCursor(args[0]); err != nil {
 		return 0, nil, err
 	}
-	o, err := parseScanOptions(args[1:], absent)
+	o, err := parseScanOptions(args[1:], keyspace.Absent)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -138,7 +139,7 @@ func (k Keyspace) Scan(args Args) (cursor uint64, keys Args, err error) {
 	for passed, left := 0, o.count; ; {
 		v, err := k.askScan(shard.HashRange, from, args[1:])
 		if errors.Is(err, cluster.ErrSplit) {
-			shard = k.Map().At(max(rowHash(from), shard.First))
+			shard = k.Map().At(max(keyspace.RowHash(from), shard.First))
 			continue
 		} else if err != nil {
 			return 0, nil, err
@@ -183,7 +184,7 @@ func (k Keyspace) askScan(shard cluster.HashRange, from []byte, options Args) (r
 func (k Keyspace) Keys(pattern []byte) (all Args, err error) {
 	for cursor, size := uint64(0), 0; ; {
 		var keys Args
-		cursor, keys, err = k.Scan(Words(strconv.FormatUint(cursor, 10), "count", strconv.Itoa(stepKeys), "match", string(pattern)))
+		cursor, keys, err = k.Scan(Words(strconv.FormatUint(cursor, 10), "count", strconv.Itoa(keyspace.StepKeys), "match", string(pattern)))
 		for _, key := range keys {
 			size += len(key)
 		}
@@ -197,7 +198,7 @@ func (k Keyspace) Keys(pattern []byte) (all Args, err error) {
 }
 
 // Census counts the keys that a read would find, and those of them that have an expiry.
-type Census [Databases]struct{ Keys, Expiring int64 }
+type Census = keyspace.Census
 
 // Census returns each database's Keys, and if asked its Expiring. It has to look at
 // every key of a shard that holds an expired one, or for Expiring one with an expiry.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -26,7 +27,7 @@ const (
 	errOldRestore resp.Error = "ERR this program is too old to restore or import into this cluster: use the release that the nodes run"
 )
 
-var leasesName = []byte{ofNote, 'l'}
+var leasesName = []byte{keyspace.OfNote, 'l'}
 
 // Lease is one run's right to write keys.
 type Lease struct {
@@ -68,7 +69,7 @@ type heldLease struct {
 // leases is a request's copy of its shard's row of them.
 type leases struct {
 	x    *request
-	row  head
+	row  keyspace.Head
 	held []heldLease
 	// alone is a job, or zero.
 	alone uint64
@@ -76,12 +77,12 @@ type leases struct {
 
 func loadLeases(x *request) (l leases, err error) {
 	l.x = x
-	if l.row, err = (marks{x}).row(leasesName); err != nil || !l.row.exists() {
+	if l.row, err = x.ShardRow(leasesName); err != nil || !l.row.Exists() {
 		return l, err
 	}
-	r := codec.NewReader(l.row.payload)
+	r := codec.NewReader(l.row.Payload)
 	for l.alone = r.Uint(); r.More(); {
-		if h := (heldLease{Lease{r.Uint(), r.Uint(), Kin(r.Uint())}, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}); !x.expired(h.doubtsUntil) {
+		if h := (heldLease{Lease{r.Uint(), r.Uint(), Kin(r.Uint())}, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}); !x.HasExpired(h.doubtsUntil) {
 			l.held = append(l.held, h)
 		}
 	}
@@ -89,18 +90,20 @@ func loadLeases(x *request) (l leases, err error) {
 }
 
 func (l *leases) store() {
-	l.row.kind, l.row.payload = stringKind, codec.AppendUints(nil, l.alone)
+	l.row.Kind, l.row.Payload = keyspace.StringKind, codec.AppendUints(nil, l.alone)
 	for _, h := range l.held {
-		l.row.payload = codec.AppendUints(l.row.payload, h.ID, h.Job, uint64(h.Kin), uint64(h.writesUntil), uint64(h.doubtsUntil))
+		l.row.Payload = codec.AppendUints(l.row.Payload, h.ID, h.Job, uint64(h.Kin), uint64(h.writesUntil), uint64(h.doubtsUntil))
 	}
 	if l.alone == 0 && len(l.held) == 0 {
-		l.x.saveUntil(&l.row, 0)
+		l.x.SaveUntil(&l.row, 0)
 	} else {
-		l.x.saveUntil(&l.row, l.x.Now.Add(markLife))
+		l.x.SaveUntil(&l.row, l.x.Now.Add(markLife))
 	}
 }
 
-func (l *leases) mayWrite(h heldLease) bool { return h.writesUntil != 0 && !l.x.expired(h.writesUntil) }
+func (l *leases) mayWrite(h heldLease) bool {
+	return h.writesUntil != 0 && !l.x.HasExpired(h.writesUntil)
+}
 
 // admit fails unless a lease is in force.
 func (l *leases) admit(id uint64) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // This file is what a gateway asks of an exchange. The first argument of each command begins with a Tuning. A second has its Serial and Lookback.
@@ -81,7 +82,7 @@ func readTuning(r *codec.Reader, args Args) Tuning {
 func (e *exchange) newsFor(t Tuning) News {
 	b := e.bellOf(t.Listener)
 	return News{
-		Whole: b.exists() && b.latest >= t.Heard && b.serial >= t.Serial, Latest: b.latest, Dropped: e.load(ofDrops).stamp,
+		Whole: b.Exists() && b.latest >= t.Heard && b.serial >= t.Serial, Latest: b.latest, Dropped: e.load(ofDrops).Stamp,
 		LookedBack: t.Lookback != nil, End: e.latest(),
 	}
 }
@@ -157,7 +158,7 @@ func rung(x *request, args Args) error {
 	t := readTuning(&r, args)
 	e := exchange{x: x, hash: t.Exchange}
 	b := e.bellOf(t.Listener)
-	return cmp.Or(e.err, x.boolean(!b.exists() || b.latest != t.Heard))
+	return cmp.Or(e.err, x.boolean(!b.Exists() || b.latest != t.Heard))
 }
 
 // hear is "_hear". It goes back from the listener's latest message, and so reads no other's, unless it looks back.
@@ -166,7 +167,7 @@ func hear(x *request, args Args) error {
 	t := readTuning(&r, args)
 	e := openExchange(x, t.Exchange)
 	news, size := e.newsFor(t), 0
-	gone := news.End - uint64(e.log.ordered())
+	gone := news.End - uint64(e.log.Ordered())
 	var allAfter uint64
 	news.Ages, allAfter = e.lookBack(t.Lookback)
 	if t.Lookback != nil && t.Lookback.All && allAfter < gone {
@@ -181,8 +182,8 @@ func hear(x *request, args Args) error {
 		return next > gone && (next > allAfter || number > t.Heard)
 	}
 	news.Through = news.End
-	for wanted() && e.log.err() == nil {
-		e.log.each(0, int(next-gone), true, func(element []byte) bool {
+	for wanted() && e.log.Err() == nil {
+		e.log.Each(0, int(next-gone), true, func(element []byte) bool {
 			m := readLogged(element)
 			if m.Number <= next {
 				m.Unaddressed = m.Number != number || number <= t.Heard
@@ -196,10 +197,10 @@ func hear(x *request, args Args) error {
 				news.Through = news.Messages[0].Number - 1
 				news.Messages, size = news.Messages[1:], size-news.Messages[0].size()
 			}
-			return wanted() && m.Number-next <= seekAfter
+			return wanted() && m.Number-next <= keyspace.SeekAfter
 		})
 	}
-	if err := cmp.Or(e.err, e.log.err(), x.holding(size)); err != nil {
+	if err := cmp.Or(e.err, e.log.Err(), x.Holding(size)); err != nil {
 		return err
 	}
 	if news.Whole = news.Whole && number == t.Heard; !news.Whole {
@@ -209,7 +210,9 @@ func hear(x *request, args Args) error {
 	return x.bulk(news.encode())
 }
 
-func (m *Message) size() int { return sliceBytes + len(m.Channel) + len(m.Payload) + len(m.Turn) }
+func (m *Message) size() int {
+	return keyspace.SliceBytes + len(m.Channel) + len(m.Payload) + len(m.Turn)
+}
 
 // listen is "_listen".
 func listen(x *request, args Args) error {
@@ -222,8 +225,8 @@ func listen(x *request, args Args) error {
 		news.Serial = b.serial + 1
 	}
 	b.serial, b.dead = news.Serial, false
-	if b.exists() && (!r.More() || x.random().IntN(tidyChannels) == 0) {
-		e.trim(b.expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
+	if b.Exists() && (!r.More() || x.random().IntN(tidyChannels) == 0) {
+		e.trim(b.Expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
 		e.tidy()
 	}
 	expiry := x.Now
@@ -231,9 +234,9 @@ func listen(x *request, args Args) error {
 		expiry = x.Now.Add(bellLife)
 	}
 	b.moveAlarm(x, expiry)
-	b.kind, b.expiry, b.changed = stringKind, expiry, true
+	b.Kind, b.Expiry, b.changed = keyspace.StringKind, expiry, true
 	patterns := patternTable{e: e}
-	for at := 0; r.More() && x.exceeded() == nil; at++ {
+	for at := 0; r.More() && x.Exceeded() == nil; at++ {
 		var fits bool
 		if subscribers, kind, name := r.Uint(), TopicKind(r.Uint()), r.Bytes(); kind == Pattern {
 			fits = patterns.listen(name, t.Listener, subscribers)
@@ -250,9 +253,9 @@ func listen(x *request, args Args) error {
 
 // revised returns an audience with a listener's new count, and without those that are gone.
 func (e *exchange) revised(old audience, listener Listener, subscribers uint64) (a audience) {
-	e.x.work += 1 + len(old)/sliceBytes
+	e.x.Work += 1 + len(old)/keyspace.SliceBytes
 	for l, n := range old.all {
-		if l != listener && e.bellOf(l).exists() {
+		if l != listener && e.bellOf(l).Exists() {
 			a = a.with(l, n)
 		}
 	}
@@ -264,8 +267,8 @@ func (e *exchange) revised(old audience, listener Listener, subscribers uint64) 
 
 // listenToChannel reports false if the listener is new to the channel, and the exchange is full.
 func (e *exchange) listenToChannel(field []byte, listener Listener, subscribers uint64) bool {
-	old, _ := e.channels.get(field)
-	if subscribers > 0 && audience(old).of(listener) == 0 && (e.channels.values() >= MaxMembers/2 || e.channels.bytes >= MaxCollectionBytes/2) {
+	old, _ := e.channels.Get(field)
+	if subscribers > 0 && audience(old).of(listener) == 0 && (e.channels.Values() >= MaxMembers/2 || e.channels.Bytes >= MaxCollectionBytes/2) {
 		return false
 	}
 	e.setChannel(field, e.revised(old, listener, subscribers))
@@ -313,22 +316,22 @@ func (t *patternTable) store() {
 	for _, pattern := range slices.Sorted(maps.Keys(t.audiences)) {
 		row = codec.AppendBytes(codec.AppendBytes(row, []byte(pattern)), t.audiences[pattern])
 	}
-	t.e.patterns.payload = row
+	t.e.patterns.Payload = row
 }
 
 func (e *exchange) setChannel(field []byte, a audience) {
 	if len(a) == 0 {
-		e.channels.unset(field)
-	} else if _, err := e.channels.set(field, a); err != nil {
+		e.channels.Unset(field)
+	} else if _, err := e.channels.Set(field, a); err != nil {
 		e.err = cmp.Or(e.err, err)
 	}
 }
 
 // tidy removes some of what dead gateways have left.
 func (e *exchange) tidy() {
-	for _, m := range e.channels.sample(tidyChannels) {
-		if a := e.revised(m.value, 0, 0); len(a) != len(m.value) {
-			e.setChannel(m.name, a)
+	for _, m := range e.channels.Sample(e.x.random(), tidyChannels) {
+		if a := e.revised(m.Value, 0, 0); len(a) != len(m.Value) {
+			e.setChannel(m.Name, a)
 		}
 	}
 }

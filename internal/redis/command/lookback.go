@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // This file is an exchange's side of the messages that overtake a subscription: see pubsub/joining.go.
@@ -27,7 +28,7 @@ type Age struct {
 // notePublication has the leader date the exchange's next message. If the write comes to nothing, a later one gets that number, and only looks older.
 func (e *exchange) notePublication() error {
 	next := eval.Publication{Exchange: e.hash, Number: e.latest() + 1}
-	err := cmp.Or(e.err, e.log.err())
+	err := cmp.Or(e.err, e.log.Err())
 	if err == nil {
 		e.x.Published = append(e.x.Published, next)
 	}
@@ -37,11 +38,11 @@ func (e *exchange) notePublication() error {
 // notePublications is notePublication for each exchange whose log a transaction changes.
 func (s *staged) notePublications(x *request) error {
 	for _, c := range s.changes {
-		h := parseHead(c.Key)
-		if !h.inExchange() || h.name[1] != ofLog {
+		h := keyspace.ParseHead(c.Key)
+		if !h.InExchange() || h.Name[1] != ofLog {
 			continue
 		}
-		if err := openExchange(x, h.hash).notePublication(); err != nil {
+		if err := openExchange(x, h.Hash).notePublication(); err != nil {
 			return err
 		}
 	}

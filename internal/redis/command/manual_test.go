@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
@@ -55,7 +56,7 @@ a trim or a removal by range. Each change that a transaction or script makes to 
 
 func manual() string {
 	page := fmt.Sprintf(strings.ReplaceAll(preface, "~", "`"), MaxKeyBytes>>10, MaxValueBytes>>20, MaxMembers, MaxCollectionBytes>>20, MaxArgs, MaxRequestBytes>>20,
-		maxLocks, maxLockBytes>>20, MaxComputedBytes>>20, MaxReplyBytes>>20, maxWork, workBytes, maxChanges, eval.MaxChangeBytes>>20, maxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
+		keyspace.MaxLocks, keyspace.MaxLockBytes>>20, MaxComputedBytes>>20, MaxReplyBytes>>20, keyspace.MaxWork, keyspace.WorkBytes, keyspace.MaxChanges, eval.MaxChangeBytes>>20, keyspace.MaxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
 		"stream": "Streams", "geo": "Places",

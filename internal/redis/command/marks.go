@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -16,14 +17,11 @@ import (
 // markLife outlasts the note of any job that may be resumed.
 const markLife = 2 * NoteLife
 
-// The names of heads of stagedRows start with a database, to which a Load with a Run adds ofRun, or with ofAlarm, ofEvent, ofExchange, ofToken, ofNote or ofMark.
-const ofRun, ofAlarm, ofEvent, ofExchange, ofToken, ofNote, ofMark = 0x80, 0xfa, 0xfb, 0xfc, 0xfd, 0xfe, 0xff
-
 // Stream names a sequence of keys for one shard.
 type Stream struct{ Job, Part uint64 }
 
 func (s Stream) name() []byte {
-	return codec.AppendUints([]byte{ofMark}, s.Job, s.Part)
+	return codec.AppendUints([]byte{keyspace.OfMark}, s.Job, s.Part)
 }
 
 // Mark is how far a Stream has got.
@@ -74,39 +72,24 @@ func (l *Load) stagedName(e *Entry) []byte {
 	if l.Run == 0 {
 		return append([]byte{byte(e.DB)}, e.Name...)
 	}
-	return append(binary.BigEndian.AppendUint64([]byte{ofRun | byte(e.DB)}, l.Run), e.Name...)
+	return append(binary.BigEndian.AppendUint64([]byte{keyspace.OfRun | byte(e.DB)}, l.Run), e.Name...)
 }
 
 // marks is a request's use of the rows that restores keep at a shard's first hash.
 type marks struct{ x *request }
 
-func (m marks) row(name []byte) (head, error) {
-	return m.x.loadHead(head{hash: rowHash(m.x.Span.Lo), class: stagedRows, name: name})
-}
-
-// bequeath copies some of them to the first hash of the shard's upper half.
-func (m marks) bequeath(first uint64, names ...[]byte) {
-	for _, name := range names {
-		own, heir := head{hash: rowHash(m.x.Span.Lo), name: name}, head{hash: first, name: name}
-		if m.x.read(&own) == nil && own.exists() && m.x.read(&heir) == nil {
-			heir.record = own.record
-			m.x.putHead(&heir)
-		}
-	}
-}
-
 // receipt loads the row which says that the write with some stamp was a stream's.
 // A stream that overwrites leaves one for each of its writes.
-func (m marks) receipt(stream []byte, stamp uint64) (head, error) {
-	return m.row(codec.AppendUints(bytes.Clone(stream), stamp))
+func (m marks) receipt(stream []byte, stamp uint64) (keyspace.Head, error) {
+	return m.x.ShardRow(codec.AppendUints(bytes.Clone(stream), stamp))
 }
 
-func (m marks) load(name []byte) (head, Mark, error) {
-	h, err := m.row(name)
-	if !h.exists() {
+func (m marks) load(name []byte) (keyspace.Head, Mark, error) {
+	h, err := m.x.ShardRow(name)
+	if !h.Exists() {
 		return h, Mark{}, err
 	}
-	r := codec.NewReader(h.payload)
+	r := codec.NewReader(h.Payload)
 	return h, Mark{r.Uint(), r.Uint()}, err
 }
 
@@ -119,15 +102,15 @@ func (m marks) advance(l *Load) (bool, error) {
 	if err != nil || stored.Position >= l.Mark.Position {
 		return false, err
 	}
-	h.kind, h.payload = stringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
-	m.x.saveUntil(&h, m.x.Now.Add(markLife))
+	h.Kind, h.Payload = keyspace.StringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
+	m.x.SaveUntil(&h, m.x.Now.Add(markLife))
 	if l.Overwrite {
-		receipt, err := m.receipt(l.Stream.name(), h.stamp)
+		receipt, err := m.receipt(l.Stream.name(), h.Stamp)
 		if err != nil {
 			return false, err
 		}
-		receipt.kind = stringKind
-		m.x.saveUntil(&receipt, m.x.Now.Add(markLife))
+		receipt.Kind = keyspace.StringKind
+		m.x.SaveUntil(&receipt, m.x.Now.Add(markLife))
 	}
 	return true, nil
 }
@@ -195,13 +178,13 @@ func readStamps(b []byte) (stamps []uint64) {
 func tellStamps(x *request, args Args) error {
 	var stamps []byte
 	for _, key := range args[1:] {
-		if h, err := x.load(key); err != nil {
+		if h, err := x.Load(key); err != nil {
 			return err
-		} else if h.exists() {
-			stamps = binary.BigEndian.AppendUint64(stamps, h.stamp)
+		} else if h.Exists() {
+			stamps = binary.BigEndian.AppendUint64(stamps, h.Stamp)
 		}
 	}
-	x.out = resp.AppendBulk(x.out, stamps)
+	x.Out = resp.AppendBulk(x.Out, stamps)
 	return nil
 }
 
@@ -211,11 +194,11 @@ func foreignStamps(x *request, args Args) error {
 	for _, stamp := range readStamps(args[2]) {
 		if receipt, err := (marks{x}).receipt(args[1], stamp); err != nil {
 			return err
-		} else if !receipt.exists() {
+		} else if !receipt.Exists() {
 			foreign = binary.BigEndian.AppendUint64(foreign, stamp)
 		}
 	}
-	x.out = resp.AppendBulk(x.out, foreign)
+	x.Out = resp.AppendBulk(x.Out, foreign)
 	return nil
 }
 
@@ -236,26 +219,26 @@ func restored(x *request, args Args) error {
 		return err
 	}
 	var fate Fate
-	own := last.stamp // a stamp that is known to be the stream's
+	own := last.Stamp // a stamp that is known to be the stream's
 	for _, key := range args[2:] {
-		switch h, err := x.load(key); {
+		switch h, err := x.Load(key); {
 		case err != nil:
 			return err
-		case !h.exists():
+		case !h.Exists():
 			fate.Missing++
-		case h.stamp > last.stamp:
+		case h.Stamp > last.Stamp:
 			fate.Changed++
-		case h.stamp != own:
-			if receipt, err := (marks{x}).receipt(args[1], h.stamp); err != nil {
+		case h.Stamp != own:
+			if receipt, err := (marks{x}).receipt(args[1], h.Stamp); err != nil {
 				return err
-			} else if receipt.exists() {
-				own = h.stamp
+			} else if receipt.Exists() {
+				own = h.Stamp
 			} else {
 				fate.Changed++
 			}
 		}
 	}
-	x.out = resp.AppendArray(x.out, 4)
+	x.Out = resp.AppendArray(x.Out, 4)
 	for _, n := range []int64{int64(mark.Position), int64(mark.Refused), fate.Missing, fate.Changed} {
 		_ = x.integer(n)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -87,51 +88,53 @@ func claimCluster(x *request, args Args) error {
 	if len(args) > 2 {
 		holder = nil
 	}
-	if !last.exists() && holder == nil {
+	if !last.Exists() && holder == nil {
 		return x.ok()
-	} else if !last.exists() {
-		last.stamp, last.kind, last.payload, last.expiry = x.Stamp, stringKind, nil, x.Now.Add(NoteLife)
-		x.putHead(&last)
+	} else if !last.Exists() {
+		last.Stamp, last.Kind, last.Payload, last.Expiry = x.Stamp, keyspace.StringKind, nil, x.Now.Add(NoteLife)
+		x.PutHead(&last)
 	}
 	if claim, err := (notes{x}).ofJob(&last, nil); err != nil {
 		return err
-	} else if claim.exists() && !bytes.Equal(claim.payload, args[1]) {
-		return x.bulk(claim.payload)
+	} else if claim.Exists() && !bytes.Equal(claim.Payload, args[1]) {
+		return x.bulk(claim.Payload)
 	}
 	if err := (notes{x}).saveOfJob(&last, nil, holder); err != nil {
 		return err
 	}
-	return x.integer(int64(last.stamp))
+	return x.integer(int64(last.Stamp))
 }
 
 // notes is a request's use of those rows.
 type notes struct{ x *request }
 
-func (n notes) last() (head, error) { return n.x.loadRow(scriptRows, []byte(noteName)) }
+func (n notes) last() (keyspace.Head, error) {
+	return n.x.LoadRow(keyspace.ScriptRows, []byte(noteName))
+}
 
 // ofJob loads a job's row in the era of the last note's.
-func (n notes) ofJob(last *head, job []byte) (head, error) {
+func (n notes) ofJob(last *keyspace.Head, job []byte) (keyspace.Head, error) {
 	sum := sha256.Sum256(job)
-	name := append(binary.BigEndian.AppendUint64([]byte{ofNote}, last.stamp), sum[:]...)
-	return n.x.loadHead(head{hash: last.hash, class: stagedRows, name: name})
+	name := append(binary.BigEndian.AppendUint64([]byte{keyspace.OfNote}, last.Stamp), sum[:]...)
+	return n.x.LoadHead(keyspace.Head{Hash: last.Hash, Class: keyspace.StagedRows, Name: name})
 }
 
 // jobNote is "_noted job".
 func jobNote(x *request, args Args) error {
 	h, err := notes{x}.last()
-	if err == nil && h.exists() {
+	if err == nil && h.Exists() {
 		h, err = notes{x}.ofJob(&h, args[1])
 	}
 	if err != nil {
 		return err
-	} else if !h.exists() {
+	} else if !h.Exists() {
 		return x.bulk(nil)
 	}
-	return x.bulk(h.payload)
+	return x.bulk(h.Payload)
 }
 
 // saveOfJob stores a job's own note, or deletes it if the text is empty.
-func (n notes) saveOfJob(last *head, job, text []byte) error {
+func (n notes) saveOfJob(last *keyspace.Head, job, text []byte) error {
 	h, err := n.ofJob(last, job)
 	if err != nil {
 		return err
@@ -140,8 +143,8 @@ func (n notes) saveOfJob(last *head, job, text []byte) error {
 	if len(text) == 0 {
 		expiry = n.x.Now
 	}
-	h.kind, h.payload = stringKind, text
-	n.x.saveUntil(&h, expiry)
+	h.Kind, h.Payload = keyspace.StringKind, text
+	n.x.SaveUntil(&h, expiry)
 	return nil
 }
 
@@ -152,13 +155,13 @@ func restoreNote(x *request, args Args) error {
 	case err != nil:
 		return err
 	case len(args) == 1:
-		return x.bulk(h.payload)
+		return x.bulk(h.Payload)
 	case !x.Writable:
 		return errReadOnly
-	case len(args) > 2 && !h.exists():
+	case len(args) > 2 && !h.Exists():
 		return ErrFlushed
 	case len(args) > 3:
-		if era, _ := resp.ParseInt(args[3]); era != 0 && uint64(era) != h.stamp {
+		if era, _ := resp.ParseInt(args[3]); era != 0 && uint64(era) != h.Stamp {
 			return ErrFlushed
 		} else if era != 0 && len(args) > 4 {
 			if err := (notes{x}).saveOfJob(&h, args[4], args[1]); err != nil {
@@ -166,12 +169,12 @@ func restoreNote(x *request, args Args) error {
 			}
 		}
 	}
-	if !h.exists() {
-		h.stamp = x.Stamp
+	if !h.Exists() {
+		h.Stamp = x.Stamp
 	}
-	h.kind, h.payload, h.expiry = stringKind, args[1], x.Now.Add(NoteLife)
-	x.putHead(&h)
-	return x.integer(int64(h.stamp))
+	h.Kind, h.Payload, h.Expiry = keyspace.StringKind, args[1], x.Now.Add(NoteLife)
+	x.PutHead(&h)
+	return x.integer(int64(h.Stamp))
 }
 
 // deleteLast deletes the note, if this is its shard.
@@ -180,6 +183,6 @@ func (n notes) deleteLast() {
 		return
 	}
 	if h, err := n.last(); err == nil {
-		n.x.saveUntil(&h, n.x.Now)
+		n.x.SaveUntil(&h, n.x.Now)
 	}
 }

@@ -79,7 +79,7 @@ func (x *request) addFloat(stored []byte, exists bool, by *big.Float, notFloat e
 		return nil, Errorf("increment would produce NaN or Infinity")
 	}
 	exponent := sum.MantExp(nil)
-	x.work += floatWork + max(exponent, -exponent)
+	x.Work += floatWork + max(exponent, -exponent)
 	text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', 17), "0"), []byte("."))
 	if string(text) == "-0" {
 		text = text[1:]

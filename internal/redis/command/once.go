@@ -13,6 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
@@ -45,7 +46,7 @@ const (
 
 var (
 	errTokenSize    = Errorf("a token has 1 to %d bytes", MaxTokenBytes)
-	errRecordedSize = pastLimit("the reply to a request with a token exceeds the limit of %d bytes; the request changed nothing", MaxRecordedBytes)
+	errRecordedSize = keyspace.PastLimit("the reply to a request with a token exceeds the limit of %d bytes; the request changed nothing", MaxRecordedBytes)
 )
 
 // Once is a parsed "ONCE token [EX seconds | PX ms] [command ...]".
@@ -117,18 +118,14 @@ func wrappedKeys(args Args) (keys Args, step int) {
 	return nil, 1
 }
 
-func tokenHead(token []byte, hash uint64) head {
-	return head{hash: hash, class: stagedRows, name: append([]byte{ofToken}, token...)}
-}
-
-func (h *head) isToken() bool {
-	return h.class == stagedRows && len(h.name) > 1 && h.name[0] == ofToken
+func tokenHead(token []byte, hash uint64) keyspace.Head {
+	return keyspace.Head{Hash: hash, Class: keyspace.StagedRows, Name: append([]byte{keyspace.OfToken}, token...)}
 }
 
 // TokenRow returns the row in which a request on a key looks for its token, for Share.Fetch.
 func TokenRow(token, key []byte) []byte {
 	h := tokenHead(token, cluster.Hash(key))
-	return h.appendKey(nil)
+	return h.AppendKey(nil)
 }
 
 // spendsNoToken reports whether an error is no outcome of its command, but says why that could not be run.
@@ -205,18 +202,18 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	if err != nil {
 		return err
 	}
-	if x.Lane < eval.Large && sizeOf(commands) > lightBytes { // with the sources that they repeat
-		return x.needs(eval.Large)
+	if x.Lane < eval.Large && sizeOf(commands) > keyspace.LightBytes { // with the sources that they repeat
+		return x.NeedLane(eval.Large)
 	}
-	x.enter(h.hash) // the record lasts by the time of its own shard
+	x.Enter(h.Hash) // the record lasts by the time of its own shard
 	expiry, _ := x.expiryOf(o.life, o.unit)
-	digest, start := o.digestOf(x.db, transaction, commands), len(x.out)
+	digest, start := o.digestOf(DB(x.DB), transaction, commands), len(x.Out)
 	mayMove := transaction && !o.hidden() // a gateway's repeat has its ONCE in the same place
-	if h.exists() {
+	if h.Exists() {
 		if err := replay(x, shownPayload(&h), digest); err != nil || !mayMove {
 			return err
 		}
-		return o.restorePlace(x, &h, x.out[start:])
+		return o.restorePlace(x, &h, x.Out[start:])
 	}
 	doubts := false
 	if x.image() == nil && !o.hidden() { // on an image its shard decides, when it stages the record
@@ -227,27 +224,27 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 	record, err := run()
 	if err != nil || !record {
 		return err
-	} else if len(x.out)-start > MaxRecordedBytes {
+	} else if len(x.Out)-start > MaxRecordedBytes {
 		if o.hidden() { // so that nothing behind it runs before it has been sent without its token
-			x.refused = cmp.Or(x.refused, errRecordedSize)
+			x.Refused = cmp.Or(x.Refused, errRecordedSize)
 		}
 		return errRecordedSize
-	} else if err := x.exceeded(); err != nil {
+	} else if err := x.Exceeded(); err != nil {
 		return err
 	}
-	h.kind, h.expiry, h.payload = stringKind, expiry, slices.Concat(digest, []byte{byte(x.proto)}, x.out[start:])
+	h.Kind, h.Expiry, h.Payload = keyspace.StringKind, expiry, slices.Concat(digest, []byte{byte(x.proto)}, x.Out[start:])
 	if doubts {
-		h.payload = inDoubt(h.payload)
+		h.Payload = inDoubt(h.Payload)
 	}
-	x.save(&h)
+	x.Save(&h)
 	if mayMove {
-		err = o.recordPlace(x, &h, x.out[start:])
+		err = o.recordPlace(x, &h, x.Out[start:])
 	}
-	return cmp.Or(err, x.exceeded())
+	return cmp.Or(err, x.Exceeded())
 }
 
 // find returns the token's record at any tag of some commands, or else its place at the first.
-func (o *Once) find(x *request, commands []Args) (first head, err error) {
+func (o *Once) find(x *request, commands []Args) (first keyspace.Head, err error) {
 	var keys Args
 	for _, args := range commands {
 		if spec, err := Find(args); err == nil {
@@ -265,7 +262,7 @@ func (o *Once) find(x *request, commands []Args) (first head, err error) {
 	}
 	// Other writes queue behind the first row that a request reads, which had better be the one that they share.
 	if x.image() == nil {
-		if _, err := x.load(keys[0]); err != nil {
+		if _, err := x.Load(keys[0]); err != nil {
 			return first, err
 		}
 	}
@@ -278,8 +275,8 @@ func (o *Once) find(x *request, commands []Args) (first head, err error) {
 		if i > 0 && hash == last {
 			continue
 		}
-		h, err := x.loadHead(tokenHead(o.Token, hash))
-		if err != nil || h.exists() {
+		h, err := x.LoadHead(tokenHead(o.Token, hash))
+		if err != nil || h.Exists() {
 			return h, err
 		}
 		if last = hash; i == 0 {
@@ -331,7 +328,7 @@ func (o *Once) digestOf(db DB, transaction bool, commands []Args) []byte {
 // replay replies from a record's payload.
 func replay(x *request, payload, digest []byte) error {
 	if len(payload) <= digestLen+1 {
-		return errBadRow
+		return keyspace.ErrBadRow
 	}
 	switch proto, reply := resp.Proto(payload[digestLen]), payload[digestLen+1:]; {
 	case !bytes.Equal(payload[:digestLen], digest):
@@ -339,29 +336,29 @@ func replay(x *request, payload, digest []byte) error {
 	case proto != x.proto && !slices.Contains([]resp.Kind{resp.Simple, resp.Failure, resp.Integer}, resp.Kind(reply[0])):
 		return errTokenProto
 	default:
-		if err := x.holding(len(reply)); err != nil {
+		if err := x.Holding(len(reply)); err != nil {
 			return err
 		}
-		x.out = append(x.out, reply...)
+		x.Out = append(x.Out, reply...)
 		return nil
 	}
 }
 
 // tokenEntryName is the Name of a TokenEntry.
-func tokenEntryName(h *head) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, h.hash), h.name[1:]...)
+func tokenEntryName(h *keyspace.Head) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, h.Hash), h.Name[1:]...)
 }
 
 // restoreToken writes a TokenEntry, unless the token has been used since. Under a lease it withholds the reply.
 // It takes over a token that an unfinished job has withheld.
 func restoreToken(x *request, e *Entry, how *Load) error {
-	h, err := x.loadHead(tokenHead(e.Name[hashLen:], e.Hash()))
-	if free := !h.exists() || len(shownPayload(&h)) < len(h.payload); err == nil && free && !x.expired(e.Expiry) {
-		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
-		if how.Lease != 0 && h.isClientsToken() {
-			h.payload = append(withheld(h.payload, how.Stream.Job), h.payload...)
+	h, err := x.LoadHead(tokenHead(e.Name[hashLen:], e.Hash()))
+	if free := !h.Exists() || len(shownPayload(&h)) < len(h.Payload); err == nil && free && !x.HasExpired(e.Expiry) {
+		h.Record = keyspace.Record{Kind: keyspace.StringKind, Expiry: e.Expiry, Payload: e.Values[0]}
+		if how.Lease != 0 && isClientsToken(&h) {
+			h.Payload = append(withheld(h.Payload, how.Stream.Job), h.Payload...)
 		}
-		x.save(&h)
+		x.Save(&h)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -41,37 +42,37 @@ func cutExecReply(reply []byte) (e execReply) {
 }
 
 // recordPlace follows the saving of a transaction's record.
-func (o *Once) recordPlace(x *request, token *head, reply []byte) error {
+func (o *Once) recordPlace(x *request, token *keyspace.Head, reply []byte) error {
 	if cutExecReply(reply).runs < 2 {
 		return nil
 	}
-	h, err := x.loadHead(tokenHead(PlaceToken(o.Token), token.hash))
+	h, err := x.LoadHead(tokenHead(PlaceToken(o.Token), token.Hash))
 	if err == nil {
 		// It has a digest, a protocol and a reply, as any token's record must.
-		h.kind, h.expiry, h.payload = stringKind, token.expiry, binary.AppendUvarint(make([]byte, digestLen+1), uint64(o.place))
-		x.save(&h)
+		h.Kind, h.Expiry, h.Payload = keyspace.StringKind, token.Expiry, binary.AppendUvarint(make([]byte, digestLen+1), uint64(o.place))
+		x.Save(&h)
 	}
 	return err
 }
 
 // restorePlace moves the OK in a recorded reply to where this request has its ONCE.
-func (o *Once) restorePlace(x *request, token *head, reply []byte) error {
+func (o *Once) restorePlace(x *request, token *keyspace.Head, reply []byte) error {
 	if isInDoubt(token) {
 		return nil
 	}
 	e := cutExecReply(reply)
 	from := uint64(e.lastOK)
 	if e.runs > 1 {
-		h, err := x.loadHead(tokenHead(PlaceToken(o.Token), token.hash))
-		if err != nil || len(h.payload) <= digestLen+1 { // an earlier release has left none
+		h, err := x.LoadHead(tokenHead(PlaceToken(o.Token), token.Hash))
+		if err != nil || len(h.Payload) <= digestLen+1 { // an earlier release has left none
 			return err
 		} else if isInDoubt(&h) {
 			return ErrTokenInDoubt
 		}
-		from, _ = binary.Uvarint(h.payload[digestLen+1:])
+		from, _ = binary.Uvarint(h.Payload[digestLen+1:])
 	}
 	if e.runs == 0 || max(from, uint64(o.place)) >= uint64(len(e.items)) {
-		return errBadRow
+		return keyspace.ErrBadRow
 	}
 	ok := e.items[from]
 	copy(e.body, bytes.Join(slices.Insert(slices.Delete(e.items, int(from), int(from)+1), o.place, ok), nil))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -31,7 +32,7 @@ func pageRows(x *request, args Args) error {
 	if same, err := Versions(args[1]).hold(x, false); err != nil {
 		return err
 	} else if !same {
-		x.out = resp.RESP2.AppendNil(x.out)
+		x.Out = resp.RESP2.AppendNil(x.Out)
 		return nil
 	}
 	allowance, err := parseInt(args[3])
@@ -42,7 +43,7 @@ func pageRows(x *request, args Args) error {
 	for r := codec.NewReader(args[2]); r.More(); {
 		span, most := rows.Span{Lo: r.Bytes(), Hi: r.Bytes()}, int(min(r.Uint(), MaxComputedBytes))
 		if !x.Span.Contains(span.Lo) || bytes.Compare(span.Hi, x.Span.Hi) > 0 {
-			return misrouted(x.Call)
+			return keyspace.Misroute(x.Call)
 		}
 		before := p.encoded
 		if most == 0 {

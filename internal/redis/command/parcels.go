@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // This file is an exchange's side of keyspace events. Their writes are confirmed, so no limit may refuse them.
@@ -18,7 +19,7 @@ const (
 	// parcelMemory is how long an exchange remembers which of a shard's events it has had.
 	parcelMemory = time.Hour
 	// A step ends after parcelWork, or parcelStepBytes of events.
-	parcelWork, parcelStepBytes = maxWork / 4, 256 << 10
+	parcelWork, parcelStepBytes = keyspace.MaxWork / 4, 256 << 10
 )
 
 // entryID names an entry of the shard that sends events.
@@ -52,22 +53,22 @@ func publishEvents(x *request, args Args) error {
 	if x.Parcel == nil {
 		return errMalformed
 	}
-	x.admitted = true
+	x.Admitted = true
 	e := openExchange(x, cluster.Hash(args[1]))
 	had := e.load(binary.BigEndian.AppendUint32([]byte{ofSource}, uint32(x.Parcel.From))...)
-	in := decodeIntake(had.payload)
+	in := decodeIntake(had.Payload)
 	x.Partial = !in.step(e, x.Parcel.Entries)
-	if err := cmp.Or(x.exceeded(), e.commit()); err != nil {
+	if err := cmp.Or(x.Exceeded(), e.commit()); err != nil {
 		return err
 	}
-	had.kind, had.payload = stringKind, in.encode()
-	x.saveUntil(&had, x.Now.Add(parcelMemory))
+	had.Kind, had.Payload = keyspace.StringKind, in.encode()
+	x.SaveUntil(&had, x.Now.Add(parcelMemory))
 	return x.ok()
 }
 
 // step publishes the next of some entries' events, and reports whether none is left.
 func (in *intake) step(e *exchange, entries []eval.EntryEvents) (done bool) {
-	x, stop, room := e.x, e.x.work+parcelWork, parcelStepBytes
+	x, stop, room := e.x, e.x.Work+parcelWork, parcelStepBytes
 	for _, entry := range entries {
 		id := entryID{entry.Term, entry.Index}
 		if cmp.Or(cmp.Compare(id.term, in.whole.term), cmp.Compare(id.index, in.whole.index)) <= 0 {
@@ -77,7 +78,7 @@ func (in *intake) step(e *exchange, entries []eval.EntryEvents) (done bool) {
 		}
 		r := codec.NewReader(entry.Events)
 		for r.Take(in.taken); r.More(); {
-			if x.exceeded() != nil || x.work >= stop || room <= 0 {
+			if x.Exceeded() != nil || x.Work >= stop || room <= 0 {
 				return false
 			}
 			left := r.Len()
@@ -94,11 +95,11 @@ func (e *exchange) publishEvent(r *codec.Reader) {
 	kinds, db, name, key := EventKinds(r.Uint())*byKey, r.Uint(), r.Bytes(), r.Bytes()
 	if kinds == 0 {
 		if drops := e.load(ofDrops); e.err == nil {
-			drops.kind = stringKind
-			e.x.saveUntil(&drops, e.x.Now.Add(parcelMemory))
+			drops.Kind = keyspace.StringKind
+			e.x.SaveUntil(&drops, e.x.Now.Add(parcelMemory))
 		}
 	}
-	e.x.work += 1 + len(e.patterns.payload)*len(key)/workBytes // a match counts nothing for a short pattern
+	e.x.Work += 1 + len(e.patterns.Payload)*len(key)/keyspace.WorkBytes // a match counts nothing for a short pattern
 	if kinds&byKey != 0 {
 		e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name}, false)
 	}
@@ -120,7 +121,7 @@ func ReadUnsent(reply []byte) (unsent, last uint64, err error) {
 // tellUnsent is "_unsent".
 func tellUnsent(x *request, _ Args) error {
 	if x.Unsent != 0 && x.Lane < eval.Large { // which only the leader has, and that gets the receipts
-		return x.needs(eval.Large)
+		return x.NeedLane(eval.Large)
 	}
 	return x.bulk(codec.AppendUints(nil, x.Unsent, x.Index))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/geo"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -37,22 +38,22 @@ func parseUnit(arg []byte) (float64, error) {
 }
 
 // cellOf takes a score that is no place's for the nearest that is.
-func cellOf(s score) uint64 { return uint64(min(max(s.float(), 0), 1<<54)) }
+func cellOf(s keyspace.Score) uint64 { return uint64(min(max(s.Float(), 0), 1<<54)) }
 
-func placeOf(c *collection, name []byte) (geo.Point, bool) {
-	s, ok := c.score(name)
+func placeOf(c *keyspace.Collection, name []byte) (geo.Point, bool) {
+	s, ok := c.Score(name)
 	return geo.At(cellOf(s)), ok
 }
 
 func replyDistance(x *request, distance float64) error {
-	x.out = resp.AppendBulk(x.out, fixed(distance, 4))
+	x.Out = resp.AppendBulk(x.Out, fixed(distance, 4))
 	return nil
 }
 
 func replyPoint(x *request, p geo.Point) error {
-	x.out, x.work = resp.AppendArray(x.out, 2), x.work+2
+	x.Out, x.Work = resp.AppendArray(x.Out, 2), x.Work+2
 	for _, degrees := range []float64{p.Longitude, p.Latitude} {
-		x.out = x.proto.AppendNumeral(x.out, resp.Double, strings.TrimSuffix(strings.TrimRight(fixed(degrees, 17), "0"), "."))
+		x.Out = x.proto.AppendNumeral(x.Out, resp.Double, strings.TrimSuffix(strings.TrimRight(fixed(degrees, 17), "0"), "."))
 	}
 	return nil
 }
@@ -74,10 +75,10 @@ func geoadd(x *request, args Args) error {
 		}
 		pairs, scores = append(pairs, nil, rest[2]), append(scores, float64(p.Score()))
 	}
-	return x.with(args[1], sortedSetKind, func(c *collection) error { return o.apply(x, c, pairs, scores) })
+	return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error { return o.apply(x, c, pairs, scores) })
 }
 
-func geopos(x *request, c *collection, args Args) error {
+func geopos(x *request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(name []byte) error {
 		if p, ok := placeOf(c, name); ok {
 			return replyPoint(x, p)
@@ -86,7 +87,7 @@ func geopos(x *request, c *collection, args Args) error {
 	})
 }
 
-func geohash(x *request, c *collection, args Args) error {
+func geohash(x *request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(name []byte) error {
 		p, ok := placeOf(c, name)
 		return x.bulkOrNull(p.Hash(), ok)
@@ -101,7 +102,7 @@ func geodist(x *request, args Args) (err error) {
 	if err != nil || len(args) > 5 {
 		return cmp.Or[error](err, ErrSyntax)
 	}
-	return x.with(args[1], sortedSetKind, func(c *collection) error {
+	return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error {
 		from, ok := placeOf(c, args[2])
 		to, ok2 := placeOf(c, args[3])
 		if !ok || !ok2 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/geo"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -15,7 +16,7 @@ type placeSearch struct {
 	older, fromMember, stores bool
 
 	x      *request
-	places *collection
+	places *keyspace.Collection
 
 	fromPoint bool
 	centre    geo.Point
@@ -38,14 +39,14 @@ func searchPlaces(form placeSearch) func(*request, Args) error {
 		if s.x, s.unit = x, 1; s.stores && !s.older {
 			s.destination, rest = rest[:1], rest[1:]
 		}
-		if s.places, err = x.open(rest[0], sortedSetKind); err == nil {
+		if s.places, err = x.Open(rest[0], keyspace.SortedSetKind); err == nil {
 			err = s.parse(rest[1:])
 		}
 		if err = cmp.Or(err, s.check(args[0])); err != nil {
 			return err
 		}
 		found := s.find()
-		if err := s.places.err(); err != nil {
+		if err := s.places.Err(); err != nil {
 			return err
 		} else if s.destination != nil {
 			return s.store(found)
@@ -68,7 +69,7 @@ func searchKeys(args Args, options int) Args {
 
 func (s *placeSearch) parse(rest Args) (err error) {
 	if s.older {
-		if rest, err = s.parseCentre(rest, s.fromMember); err == nil && s.fromMember && !s.places.exists() {
+		if rest, err = s.parseCentre(rest, s.fromMember); err == nil && s.fromMember && !s.places.Exists() {
 			rest = rest[2:] // unread, as in Valkey
 		} else if err == nil {
 			rest, err = s.parseLengths(rest, "radius")
@@ -118,7 +119,7 @@ func (s *placeSearch) parseCentre(rest Args, member bool) (_ Args, err error) {
 		s.centre, err = parsePoint(s.x, rest)
 		return rest[2:], err
 	}
-	if s.centre, member = placeOf(s.places, rest[0]); !member && s.places.exists() {
+	if s.centre, member = placeOf(s.places, rest[0]); !member && s.places.Exists() {
 		err = Errorf("member %.*s does not exist", MaxKeyBytes, rest[0])
 	}
 	return rest[1:], err
@@ -199,30 +200,30 @@ const placesPerWork, cornersPerWork = 4, 128
 
 // find holds no more than about twice the places that were asked for, however many the area has.
 func (s *placeSearch) find() (found []foundPlace) {
-	if !s.places.exists() {
+	if !s.places.Exists() {
 		return nil
 	}
 	if s.count > 0 && !s.any {
 		s.order = cmp.Or(s.order, 1)
 	}
 	x, c, area, seen := s.x, s.places, s.area(), 0
-	rankOf := func(cell uint64) int { return c.rankOf(toScore(float64(cell)).item(nil)) }
+	rankOf := func(cell uint64) int { return c.RankOf(keyspace.ToScore(float64(cell)).Item(nil)) }
 	wanted := true
 	visit := func(item []byte) bool {
-		if distance, within := area.Locate(geo.At(cellOf(scoreOf(item)))); within {
-			found, x.held = append(found, foundPlace{item, distance}), x.held+2*sliceBytes+len(item)
+		if distance, within := area.Locate(geo.At(cellOf(keyspace.ScoreOf(item)))); within {
+			found, x.Held = append(found, foundPlace{item, distance}), x.Held+2*keyspace.SliceBytes+len(item)
 		}
 		if s.count > 0 && int64(len(found)/2) > s.count {
 			found = s.best(found)
 		}
 		seen++
-		x.work += int(codec.Flag(seen%placesPerWork == 0)) + len(s.corners)/cornersPerWork
-		wanted = (!s.any || int64(len(found)) < s.count) && x.exceeded() == nil
+		x.Work += int(codec.Flag(seen%placesPerWork == 0)) + len(s.corners)/cornersPerWork
+		wanted = (!s.any || int64(len(found)) < s.count) && x.Exceeded() == nil
 		return wanted
 	}
 	for _, scores := range area.Cover() {
 		if wanted {
-			c.each(rankOf(scores.Lo), rankOf(scores.Hi), false, visit)
+			c.Each(rankOf(scores.Lo), rankOf(scores.Hi), false, visit)
 		}
 	}
 	return s.best(found)
@@ -234,7 +235,7 @@ func (s *placeSearch) best(found []foundPlace) []foundPlace {
 		slices.SortFunc(found, func(a, b foundPlace) int { return s.order * cmp.Compare(a.distance, b.distance) })
 	}
 	for ; s.count > 0 && int64(len(found)) > s.count; found = found[:len(found)-1] {
-		s.x.held -= 2*sliceBytes + len(found[len(found)-1].item)
+		s.x.Held -= 2*keyspace.SliceBytes + len(found[len(found)-1].item)
 	}
 	return found
 }
@@ -243,7 +244,7 @@ func (s *placeSearch) store(found []foundPlace) error {
 	items := make(Args, len(found))
 	for i, f := range found {
 		if items[i] = f.item; s.storeDistance {
-			items[i] = toScore(f.distance / s.unit).item(f.item[scoreLen:])
+			items[i] = keyspace.ToScore(f.distance / s.unit).Item(f.item[keyspace.ScoreLen:])
 		}
 	}
 	return s.x.storeSorted(s.destination[0], items)
@@ -251,19 +252,19 @@ func (s *placeSearch) store(found []foundPlace) error {
 
 func (s *placeSearch) reply(found []foundPlace) error {
 	x := s.x
-	x.out = resp.AppendArray(x.out, len(found))
+	x.Out = resp.AppendArray(x.Out, len(found))
 	return forEach(x, found, func(f foundPlace) error {
 		if s.details() > 0 {
-			x.out = resp.AppendArray(x.out, 1+s.details())
+			x.Out = resp.AppendArray(x.Out, 1+s.details())
 		}
-		if x.out = resp.AppendBulk(x.out, f.item[scoreLen:]); s.withDistance {
+		if x.Out = resp.AppendBulk(x.Out, f.item[keyspace.ScoreLen:]); s.withDistance {
 			_ = replyDistance(x, f.distance/s.unit)
 		}
 		if s.withScore {
-			_ = x.integer(int64(cellOf(scoreOf(f.item))))
+			_ = x.integer(int64(cellOf(keyspace.ScoreOf(f.item))))
 		}
 		if s.withPoint {
-			_ = replyPoint(x, geo.At(cellOf(scoreOf(f.item))))
+			_ = replyPoint(x, geo.At(cellOf(keyspace.ScoreOf(f.item))))
 		}
 		return nil
 	})

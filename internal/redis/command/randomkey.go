@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -17,10 +18,10 @@ func (k Keyspace) RandomKey(random *rand.Rand) ([]byte, error) {
 }
 
 func (k Keyspace) randomKeyOf(all []cluster.Range, random *rand.Rand) ([]byte, error) {
-	for order := (shuffle{size: len(all), random: random}); order.size > 0; {
-		shards := make([]cluster.HashRange, min(order.size, scanShards))
+	for order := (keyspace.Shuffle{Size: len(all), Random: random}); order.Size > 0; {
+		shards := make([]cluster.HashRange, min(order.Size, scanShards))
 		for i := range shards {
-			shards[i] = all[order.next()].HashRange
+			shards[i] = all[order.Next()].HashRange
 		}
 		counts, total, err := k.countIn(shards)
 		if err != nil {
@@ -31,12 +32,12 @@ func (k Keyspace) randomKeyOf(all []cluster.Range, random *rand.Rand) ([]byte, e
 			for rank := random.IntN(total); rank >= counts[i]; i++ {
 				rank -= counts[i]
 			}
-			picks, err := k.population(shards[i], counts[i]).draw(random, 1)
+			picks, err := k.population(shards[i], counts[i]).Draw(random, 1)
 			if err != nil {
 				return nil, err
 			}
 			if len(picks) > 0 {
-				return picks[0].name, nil
+				return picks[0].Name, nil
 			}
 			total, counts[i] = total-counts[i], 0 // they have expired, or were just deleted
 		}
@@ -70,11 +71,11 @@ func (k Keyspace) countIn(shards []cluster.HashRange) (counts []int, total int, 
 }
 
 // population returns a shard's keys. Their positions are the slots that it has a part of.
-func (k Keyspace) population(shard cluster.HashRange, size int) population {
+func (k Keyspace) population(shard cluster.HashRange, size int) keyspace.Population {
 	first, last := shard.First>>slotBits, shard.Last>>slotBits
-	read := func(from, to uint64, offer offerFunc) error {
+	read := func(from, to uint64, offer keyspace.OfferFunc) error {
 		next := slotStart(first + from)
-		for count := 2 * windowItems; len(next) > 0 && slotOf(next) < first+to; count = min(8*count, stepKeys) {
+		for count := 2 * keyspace.WindowItems; len(next) > 0 && slotOf(next) < first+to; count = min(8*count, keyspace.StepKeys) {
 			v, err := k.askScan(shard, next, Words("count", strconv.Itoa(count)))
 			if err != nil {
 				return err
@@ -84,12 +85,12 @@ func (k Keyspace) population(shard cluster.HashRange, size int) population {
 					break
 				}
 				if place := offer(); place != nil {
-					place.name = key.Text
+					place.Name = key.Text
 				}
 			}
 			next = v.Items[0].Text
 		}
 		return nil
 	}
-	return population{size: size, positions: last + 1 - first, perWindow: windowItems, read: read}
+	return keyspace.Population{Size: size, Positions: last + 1 - first, PerWindow: keyspace.WindowItems, Read: read}
 }

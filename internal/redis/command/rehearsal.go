@@ -62,17 +62,17 @@ func (r *rehearsal) follow(x *request, step loopStep, reply []byte) []byte {
 
 // finish is for a script that has failed all the same. It may have been in a loop over its keys, so the steps are taken on those that are here.
 func (r *rehearsal) finish(x *request, declared Args) {
-	before := x.mark()
+	before := x.Savepoint()
 	for _, key := range declared {
-		if r.stuck == nil || !x.image().here.has(KeyRow(x.db, key)) {
+		if r.stuck == nil || !x.image().here.has(KeyRow(DB(x.DB), key)) {
 			continue
 		}
 		for _, step := range r.stuck {
 			args := slices.Clone(step.args)
-			if args[step.spec.Keys.First] = key; x.exceeded() == nil {
+			if args[step.spec.Keys.First] = key; x.Exceeded() == nil {
 				x.answer(step.spec, args)
 			}
 		}
-		x.undo(before)
+		x.Undo(before)
 	}
 }

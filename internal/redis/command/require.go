@@ -26,16 +26,16 @@ func require(x *request, args Args) error {
 	if x.sharing == nil {
 		return errMalformed
 	}
-	start := len(x.out)
+	start := len(x.Out)
 	if err := checkVersions(x, args); x.Unfinished {
 		return err
-	} else if err != nil || x.Unsure || !bytes.Equal(x.out[start:], held) {
-		x.refused = errChanged
-		return x.refused
+	} else if err != nil || x.Unsure || !bytes.Equal(x.Out[start:], held) {
+		x.Refused = errChanged
+		return x.Refused
 	}
 	for row, version := range Versions(args[1]).rows {
 		if x.Writable {
-			x.sharing.use(row, version)
+			x.sharing.Use(row, version)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -119,7 +120,7 @@ func restoreStep(x *request, args Args) error {
 	if err := settleLoad(x, &how, isNew && r.Written > 0, r.Kept > 0); err != nil {
 		return err
 	}
-	x.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(x.out, 3), r.Written), r.Kept)
+	x.Out = resp.AppendInt(resp.AppendInt(resp.AppendArray(x.Out, 3), r.Written), r.Kept)
 	return x.integer(r.Expired)
 }
 
@@ -133,7 +134,7 @@ func (r *restorer) apply(e *Entry) error {
 	x := r.x
 	switch e.shift(x.Ahead - x.Lead); {
 	case len(e.Name) > MaxKeyBytes:
-		return errKeySize
+		return keyspace.ErrKeySize
 	case e.Kind == TokenEntry:
 		return restoreToken(x, e, &r.Load)
 	case slices.ContainsFunc(e.Values, func(v []byte) bool { return len(v) > MaxValueBytes }):
@@ -141,38 +142,38 @@ func (r *restorer) apply(e *Entry) error {
 	case e.Offset > 0 || e.More:
 		return r.stage(e)
 	}
-	return r.write(e, func(h *head) error { return x.saveEntry(h, e) })
+	return r.write(e, func(h *keyspace.Head) error { return x.saveEntry(h, e) })
 }
 
 // saveEntry replaces whatever a key holds by an entry that is whole.
-func (x *request) saveEntry(h *head, e *Entry) error {
+func (x *request) saveEntry(h *keyspace.Head, e *Entry) error {
 	if e.Kind == StringEntry {
-		h.record = record{kind: stringKind, expiry: e.Expiry, payload: e.Values[0]}
-		x.save(h)
+		h.Record = keyspace.Record{Kind: keyspace.StringKind, Expiry: e.Expiry, Payload: e.Values[0]}
+		x.Save(h)
 		return nil
 	}
-	h.record = record{}
-	c := x.collectionOf(h, entryKinds[e.Kind].family)
-	c.expiry = e.Expiry
-	if err := c.addEntry(e); err != nil || e.Kind == StreamEntry || c.len() == e.Members() {
+	h.Record = keyspace.Record{}
+	c := x.CollectionOf(h, entryKinds[e.Kind].family)
+	c.Expiry = e.Expiry
+	if err := addEntry(x, c, e); err != nil || e.Kind == StreamEntry || c.Len() == e.Members() {
 		return err
 	}
 	return errFormat // a member came twice
 }
 
 // write decides a key's fate, and has save store it if it is to be written.
-func (r *restorer) write(e *Entry, save func(*head) error) error {
+func (r *restorer) write(e *Entry, save func(*keyspace.Head) error) error {
 	end := e.Expiry // in which stage has counted the fields of several entries
 	if e.Offset == 0 {
 		end = e.End()
 	}
-	h, err := r.x.loadIn(e.DB, e.Name)
+	h, err := r.x.LoadIn(keyspace.DB(e.DB), e.Name)
 	switch {
 	case err != nil:
 		return err
-	case r.x.expired(end):
+	case r.x.HasExpired(end):
 		r.Expired++
-	case h.exists() && !r.Overwrite:
+	case h.Exists() && !r.Overwrite:
 		r.Kept++
 	default:
 		r.Written++
@@ -199,68 +200,68 @@ func (e *Entry) lastFieldExpiry() (last cluster.Millis) {
 // which it knows a repeat of any but the first.
 func (r *restorer) stage(e *Entry) error {
 	x := r.x
-	h, err := x.loadHead(head{hash: cluster.Hash(e.Name), class: stagedRows, name: r.stagedName(e)})
+	h, err := x.LoadHead(keyspace.Head{Hash: cluster.Hash(e.Name), Class: keyspace.StagedRows, Name: r.stagedName(e)})
 	switch {
 	case err != nil:
 		return err
 	case e.Offset == 0:
-		h.record = record{}
-	case !h.exists() && h.expiry != 0 && e.More:
+		h.Record = keyspace.Record{}
+	case !h.Exists() && h.Expiry != 0 && e.More:
 		return nil
-	case !h.exists() && h.expiry != 0:
-		return r.write(e, func(*head) error { return nil })
+	case !h.Exists() && h.Expiry != 0:
+		return r.write(e, func(*keyspace.Head) error { return nil })
 	}
-	c := x.collectionOf(&h, entryKinds[e.Kind].family)
-	n := c.len()
-	if c.family == streamKind {
-		n = streamOf(c).building.taken
+	c := x.CollectionOf(&h, entryKinds[e.Kind].family)
+	n := c.Len()
+	if c.Family == keyspace.StreamKind {
+		n = streamOf(x, c).building.taken
 	}
 	switch {
-	case (c.exists() && c.kind.family() != c.family) || n < e.Offset || (n > e.Offset && !e.More):
+	case (c.Exists() && c.Kind.Family() != c.Family) || n < e.Offset || (n > e.Offset && !e.More):
 		return Errorf("the key changed while it was being restored, or has a member twice: is another restore running?")
 	case n > e.Offset:
 		return nil
 	}
-	c.expiry = x.Now.Add(stagedLife)
-	if err := c.addEntry(e); err != nil || e.More {
+	c.Expiry = x.Now.Add(stagedLife)
+	if err := addEntry(x, c, e); err != nil || e.More {
 		return err
 	}
 	last := *e
-	last.Expiry = cluster.Earliest(e.Expiry, c.end)
-	err = r.write(&last, func(key *head) error {
-		c.expiry = e.Expiry
-		x.transfer(&c.head, key)
+	last.Expiry = cluster.Earliest(e.Expiry, c.End)
+	err = r.write(&last, func(key *keyspace.Head) error {
+		c.Expiry = e.Expiry
+		x.Transfer(&c.Head, key)
 		return nil
 	})
-	c.record = record{expiry: x.Now.Add(stagedLife)}
-	x.save(&c.head)
+	c.Record = keyspace.Record{Expiry: x.Now.Add(stagedLife)}
+	x.Save(&c.Head)
 	return err
 }
 
 // addEntry adds members, and commits. Fields that have expired are left to Sweep.
-func (c *collection) addEntry(e *Entry) (err error) {
+func addEntry(x *request, c *keyspace.Collection, e *Entry) (err error) {
 	if e.Kind == StreamEntry {
-		if err := streamOf(c).addItems(e); err != nil {
+		if err := streamOf(x, c).addItems(e); err != nil {
 			return err
 		}
-		return c.commit()
+		return c.Commit()
 	}
 	for m := range slices.Chunk(e.Values, e.Kind.Stride()) {
 		switch e.Kind {
 		case ListEntry:
-			c.push(m[0], right)
+			c.Push(m[0], keyspace.Right)
 		case SetEntry:
-			_, err = c.set(m[0], nil)
+			_, err = c.Set(m[0], nil)
 		case SortedSetEntry:
-			err = c.setScore(m[0], toScore(ValueScore(m[1])))
+			err = c.SetScore(m[0], keyspace.ToScore(ValueScore(m[1])))
 		default:
-			if _, err = c.set(m[0], m[1]); err == nil && e.Kind == TimedHashEntry && ValueTime(m[2]) != 0 {
-				err = c.setScore(m[0], score(ValueTime(m[2])))
+			if _, err = c.Set(m[0], m[1]); err == nil && e.Kind == TimedHashEntry && ValueTime(m[2]) != 0 {
+				err = c.SetScore(m[0], keyspace.Score(ValueTime(m[2])))
 			}
 		}
-		if err = cmp.Or(err, c.x.exceeded()); err != nil {
+		if err = cmp.Or(err, x.Exceeded()); err != nil {
 			return err
 		}
 	}
-	return c.commit()
+	return c.Commit()
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // A run of a restore that seems dead may wake at any time. So the first shard records the latest run of each kin.
@@ -34,18 +35,18 @@ func swapRunner(x *request, args Args) error {
 	} else if run != 0 && !x.Writable {
 		return errReadOnly
 	}
-	h, err := marks{x}.row(codec.AppendUints([]byte{ofNote, 'k'}, kin))
+	h, err := x.ShardRow(codec.AppendUints([]byte{keyspace.OfNote, 'k'}, kin))
 	if err != nil {
 		return err
 	}
 	var last uint64
-	if h.exists() {
-		stored := codec.NewReader(h.payload)
+	if h.Exists() {
+		stored := codec.NewReader(h.Payload)
 		last = stored.Uint()
 	}
 	if run != 0 && last == other {
-		h.kind, h.payload = stringKind, codec.AppendUints(nil, run)
-		x.saveUntil(&h, x.Now.Add(markLife))
+		h.Kind, h.Payload = keyspace.StringKind, codec.AppendUints(nil, run)
+		x.SaveUntil(&h, x.Now.Add(markLife))
 	}
 	return x.integer(int64(last))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
@@ -37,15 +38,15 @@ func (k Keyspace) Script(sha string) ([]byte, error) {
 
 // putScript is "_load source".
 func putScript(x *request, args Args) error {
-	x.work += len(args[1]) / sourceBytesPerWork
+	x.Work += len(args[1]) / sourceBytesPerWork
 	if err := x.engine().Check(args[1]); err != nil {
 		return err
 	}
-	h, err := x.loadRow(scriptRows, []byte(scripting.SHA(args[1])))
+	h, err := x.LoadRow(keyspace.ScriptRows, []byte(scripting.SHA(args[1])))
 	if err != nil {
 		return err
 	}
-	if !h.exists() {
+	if !h.Exists() {
 		x.replace(&h, args[1])
 	}
 	return x.ok()
@@ -53,7 +54,7 @@ func putScript(x *request, args Args) error {
 
 // getScript is "_script sha".
 func getScript(x *request, args Args) error {
-	h, err := x.loadRow(scriptRows, args[1])
+	h, err := x.LoadRow(keyspace.ScriptRows, args[1])
 	if err != nil {
 		return err
 	}
@@ -79,8 +80,8 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		x.work += len(args[1]) / sourceBytesPerWork
-		if err := x.exceeded(); err != nil {
+		x.Work += len(args[1]) / sourceBytesPerWork
+		if err := x.Exceeded(); err != nil {
 			return err
 		}
 		rights, source, err := x.rights.open(args[1])
@@ -89,10 +90,10 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		}
 		x.instant = 0 // each script of a transaction has its own
 		if m := x.image(); m == nil || m.here == nil {
-			x.tether.tie(keys)
-			defer func() { x.tether.on = false }()
+			x.Tie(keys)
+			defer x.Untie()
 		}
-		start, proto, trial := len(x.out), x.proto, rehearsal{}
+		start, proto, trial := len(x.Out), x.proto, rehearsal{}
 		var publisher *Publisher
 		var refusal error // fails the script, even if that catches it
 		reply, steps, err := x.engine().Run(scripting.Run{
@@ -101,9 +102,9 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 				if call.OnlyCheck {
 					return rights.answerCheck(call.Args)
 				}
-				x.out, x.proto = x.out[:start], call.Proto
+				x.Out, x.proto = x.Out[:start], call.Proto
 				spec, err := findForScript(call.Args, !call.NoWrites, rights)
-				if err = cmp.Or(refusal, err, x.exceeded()); err != nil {
+				if err = cmp.Or(refusal, err, x.Exceeded()); err != nil {
 					if resp.IsRefusal(err) {
 						refusal = err
 					}
@@ -119,9 +120,9 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 					refusal = err
 				}
 				if x.image() != nil {
-					return trial.follow(x, loopStep{spec, call.Args}, x.out[start:])
+					return trial.follow(x, loopStep{spec, call.Args}, x.Out[start:])
 				}
-				return x.out[start:]
+				return x.Out[start:]
 			},
 		})
 		if err != nil {
@@ -129,10 +130,10 @@ func evalScript(mayWrite bool) func(*request, Args) error {
 		} else if len(reply) > MaxReplyBytes { // before it is copied
 			reply, err = nil, ErrReplySize
 		}
-		x.out, x.proto = append(x.out[:start], reply...), proto
-		x.work += steps / stepsPerWork
+		x.Out, x.proto = append(x.Out[:start], reply...), proto
+		x.Work += steps / stepsPerWork
 		if errors.Is(err, scripting.ErrNotLight) {
-			return x.needs(eval.Long)
+			return x.NeedLane(eval.Long)
 		} else if refusal != nil {
 			return resp.Refusal(refusal.Error() + " script: " + scripting.SHA(source))
 		}

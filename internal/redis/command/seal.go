@@ -1,6 +1,9 @@
 package command
 
-import "github.com/spotkv/spotkv/internal/base/cluster"
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
+)
 
 // A flush may have passed a job's note before the job began, and delete its keys all the same. So
 // a job also seals each shard that it uses, with a row that every step of a flush deletes.
@@ -12,25 +15,25 @@ func (k Keyspace) Seal(shard cluster.HashRange) (Era, error) {
 }
 
 // seal loads the row of the stream that no job has.
-func (m marks) seal() (head, error) { return m.row(Stream{}.name()) }
+func (m marks) seal() (keyspace.Head, error) { return m.x.ShardRow(Stream{}.name()) }
 
 // seal is "_seal".
 func seal(x *request, _ Args) error {
 	h, err := marks{x}.seal()
 	if err != nil {
 		return err
-	} else if !h.exists() {
-		h.stamp = x.Stamp
+	} else if !h.Exists() {
+		h.Stamp = x.Stamp
 	}
-	h.kind, h.payload, h.expiry = stringKind, nil, x.Now.Add(NoteLife)
-	x.putHead(&h)
-	return x.integer(int64(h.stamp))
+	h.Kind, h.Payload, h.Expiry = keyspace.StringKind, nil, x.Now.Add(NoteLife)
+	x.PutHead(&h)
+	return x.integer(int64(h.Stamp))
 }
 
 func (m marks) breakSeal() error {
 	h, err := m.seal()
 	if err == nil {
-		m.x.saveUntil(&h, m.x.Now)
+		m.x.SaveUntil(&h, m.x.Now)
 	}
 	return err
 }

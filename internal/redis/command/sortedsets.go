@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"math"
 
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-func scored(item []byte) member { return member{item[scoreLen:], item[:scoreLen]} }
+func scored(item []byte) keyspace.Member {
+	return keyspace.Member{Name: item[keyspace.ScoreLen:], Value: item[:keyspace.ScoreLen]}
+}
 
 type zaddOptions struct{ nx, xx, gt, lt, ch, incr bool }
 
@@ -46,19 +49,19 @@ func zadd(incr bool) func(*request, Args) error {
 				return errNotFloat
 			}
 		}
-		return x.with(args[1], sortedSetKind, func(c *collection) error { return o.apply(x, c, pairs, scores) })
+		return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error { return o.apply(x, c, pairs, scores) })
 	}
 }
 
-func (o *zaddOptions) apply(x *request, c *collection, pairs Args, scores []float64) error {
+func (o *zaddOptions) apply(x *request, c *keyspace.Collection, pairs Args, scores []float64) error {
 	var count int64
-	for ; len(pairs) > 0 && x.exceeded() == nil; pairs, scores = pairs[2:], scores[1:] {
+	for ; len(pairs) > 0 && x.Exceeded() == nil; pairs, scores = pairs[2:], scores[1:] {
 		f := scores[0]
-		was, exists := c.score(pairs[1])
+		was, exists := c.Score(pairs[1])
 		if (exists && o.nx) || (!exists && o.xx) {
 			continue
 		}
-		old := was.float()
+		old := was.Float()
 		if exists && o.incr {
 			if f += old; math.IsNaN(f) {
 				return Errorf("resulting score is not a number (NaN)")
@@ -67,7 +70,7 @@ func (o *zaddOptions) apply(x *request, c *collection, pairs Args, scores []floa
 		if exists && ((o.gt && f <= old) || (o.lt && f >= old)) {
 			continue
 		}
-		if err := c.setScore(pairs[1], toScore(f)); err != nil {
+		if err := c.SetScore(pairs[1], keyspace.ToScore(f)); err != nil {
 			return err
 		}
 		if o.incr {
@@ -83,16 +86,16 @@ func (o *zaddOptions) apply(x *request, c *collection, pairs Args, scores []floa
 	return x.integer(count)
 }
 
-func (x *request) scoreOrNull(c *collection, name []byte) error {
-	if s, ok := c.score(name); ok {
-		return x.double(s.float())
+func (x *request) scoreOrNull(c *keyspace.Collection, name []byte) error {
+	if s, ok := c.Score(name); ok {
+		return x.double(s.Float())
 	}
 	return x.null()
 }
 
-func zscore(x *request, c *collection, args Args) error { return x.scoreOrNull(c, args[2]) }
+func zscore(x *request, c *keyspace.Collection, args Args) error { return x.scoreOrNull(c, args[2]) }
 
-func zmscore(x *request, c *collection, args Args) error {
+func zmscore(x *request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(name []byte) error { return x.scoreOrNull(c, name) })
 }
 
@@ -105,23 +108,23 @@ func zrank(name string, reverse bool) func(*request, Args) error {
 		if withScore && !Is(args[3], "withscore") {
 			return ErrSyntax
 		}
-		return x.with(args[1], sortedSetKind, func(c *collection) error {
-			s, ok := c.score(args[2])
+		return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error {
+			s, ok := c.Score(args[2])
 			switch {
 			case !ok && withScore:
 				return x.nullArray()
 			case !ok:
 				return x.null()
 			}
-			rank := c.rankOf(s.item(args[2]))
+			rank := c.RankOf(s.Item(args[2]))
 			if reverse {
-				rank = c.ordered() - 1 - rank
+				rank = c.Ordered() - 1 - rank
 			}
 			if !withScore {
 				return x.integer(int64(rank))
 			}
-			x.out = resp.AppendInt(resp.AppendArray(x.out, 2), int64(rank))
-			return x.double(s.float())
+			x.Out = resp.AppendInt(resp.AppendArray(x.Out, 2), int64(rank))
+			return x.double(s.Float())
 		})
 	}
 }
@@ -132,13 +135,13 @@ func zpop(highest bool) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		return x.with(args[1], sortedSetKind, func(c *collection) error {
-			items := c.pop(count, highest)
+		return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error {
+			items := c.Pop(count, highest)
 			if len(args) > 2 || len(items) == 0 || x.proto == resp.RESP2 {
 				x.startPairs(len(items), true) // else the one pair is the reply
 			}
 			for _, item := range items {
-				x.pair(sortedSetKind, scored(item), true)
+				x.pair(keyspace.SortedSetKind, scored(item), true)
 			}
 			return nil
 		})
@@ -164,8 +167,10 @@ func (x *request) parseScoreBound(arg []byte, upper bool) (bound, error) {
 	if !ok {
 		return nil, Errorf("min or max is not a float")
 	}
-	s, takesEqual := toScore(f), upper != exclusive
-	return func(item []byte) bool { return scoreOf(item) < s || (takesEqual && scoreOf(item) == s) }, nil
+	s, takesEqual := keyspace.ToScore(f), upper != exclusive
+	return func(item []byte) bool {
+		return keyspace.ScoreOf(item) < s || (takesEqual && keyspace.ScoreOf(item) == s)
+	}, nil
 }
 
 func parseLexBound(arg []byte, upper bool) (bound, error) {
@@ -177,7 +182,7 @@ func parseLexBound(arg []byte, upper bool) (bound, error) {
 	}
 	takesEqual := upper != (arg[0] == '(')
 	return func(item []byte) bool {
-		order := bytes.Compare(item[scoreLen:], arg[1:])
+		order := bytes.Compare(item[keyspace.ScoreLen:], arg[1:])
 		return order < 0 || (takesEqual && order == 0)
 	}, nil
 }
@@ -195,9 +200,9 @@ func (k rangeKind) parse(x *request, low, high []byte) (ranker, error) {
 		return nil, err
 	}
 	beforeEnd, err := parseBound(high, true)
-	return func(c *collection) (lo, hi int) {
-		lo = c.rank(beforeStart)
-		return lo, max(lo, c.rank(beforeEnd))
+	return func(c *keyspace.Collection) (lo, hi int) {
+		lo = c.Rank(beforeStart)
+		return lo, max(lo, c.Rank(beforeEnd))
 	}, err
 }
 
@@ -208,10 +213,10 @@ func countRange(k rangeKind, remove bool) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		return x.with(args[1], sortedSetKind, func(c *collection) error {
+		return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error {
 			lo, hi := ranks(c)
 			if remove {
-				c.removeRanks(lo, hi)
+				c.RemoveRanks(lo, hi)
 			}
 			return x.integer(int64(hi - lo))
 		})
@@ -296,14 +301,14 @@ func zrange(preset rangeQuery) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		return x.with(rest[0], sortedSetKind, func(c *collection) error {
+		return x.With(rest[0], keyspace.SortedSetKind, func(c *keyspace.Collection) error {
 			lo, hi := ranks(c)
-			if lo, hi = q.narrow(lo, hi, c.ordered()); q.store {
-				return x.storeSorted(args[1], c.slice(lo, hi, false))
+			if lo, hi = q.narrow(lo, hi, c.Ordered()); q.store {
+				return x.storeSorted(args[1], c.Slice(lo, hi, false))
 			}
 			x.startPairs(hi-lo, q.withScores)
-			c.each(lo, hi, q.reverse, func(item []byte) bool {
-				x.pair(sortedSetKind, scored(item), q.withScores)
+			c.Each(lo, hi, q.reverse, func(item []byte) bool {
+				x.pair(keyspace.SortedSetKind, scored(item), q.withScores)
 				return true
 			})
 			return nil
@@ -313,13 +318,13 @@ func zrange(preset rangeQuery) func(*request, Args) error {
 
 // storeSorted replaces a key with a sorted set, and replies with its size.
 func (x *request) storeSorted(key []byte, items Args) error {
-	c, err := x.create(key, sortedSetKind)
+	c, err := x.Create(key, keyspace.SortedSetKind)
 	for i := 0; err == nil && i < len(items); i++ {
-		err = c.setScore(items[i][scoreLen:], scoreOf(items[i]))
+		err = c.SetScore(items[i][keyspace.ScoreLen:], keyspace.ScoreOf(items[i]))
 	}
 	if err != nil {
 		return err
 	}
 	_ = x.integer(int64(len(items)))
-	return c.commit()
+	return c.Commit()
 }

@@ -34,7 +34,7 @@ func evalNumbered(x *request, args Args) error {
 	case number == uint64(len(x.sharing.sources)):
 		x.sharing.sources = append(x.sharing.sources, r.Take(uint64(r.Len())))
 	default:
-		x.work -= len(x.sharing.sources[number]) / sourceBytesPerWork // it is compiled by now
+		x.Work -= len(x.sharing.sources[number]) / sourceBytesPerWork // it is compiled by now
 	}
 	return x.run(lookup([]byte("eval")), append(Args{[]byte("eval"), x.sharing.sources[number]}, args[2:]...))
 }

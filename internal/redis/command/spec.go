@@ -1,5 +1,5 @@
 // Package command gives requests their meaning. It defines every Redis command
-// that spotkv knows, the encoding of requests, and how keys are kept in rows.
+// that spotkv knows, and the encoding of requests. Package keyspace keeps the keys in rows.
 // It does no I/O and reads no clock.
 package command
 
@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -171,7 +172,7 @@ func (s *Spec) check(args Args) error {
 	keys, step := s.KeysIn(args)
 	for i := 0; i < len(keys); i += step {
 		if len(keys[i]) > MaxKeyBytes {
-			return errKeySize
+			return keyspace.ErrKeySize
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // staged is a transaction's changes to one shard, from its prepare until its commit. It leaves out
@@ -27,18 +28,18 @@ func (s *staged) add(c rows.Change, old []byte) {
 		return
 	}
 	s.changes = append(s.changes, c)
-	switch h := parseHead(c.Key); h.class {
-	case keyRows:
-		h.stored, _ = decodeRecord(old)
-		h.record, _ = decodeRecord(c.Value)
-		s.addedKeys[h.db] += int64(codec.Flag(h.exists())) - int64(codec.Flag(h.stored.kind != absent))
-		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.nextExpiry())
-	case stagedRows:
-		if h.lockable() {
-			h.record, _ = decodeRecord(c.Value)
+	switch h := keyspace.ParseHead(c.Key); h.Class {
+	case keyspace.KeyRows:
+		h.Stored, _ = keyspace.DecodeRecord(old)
+		h.Record, _ = keyspace.DecodeRecord(c.Value)
+		s.addedKeys[h.DB] += int64(codec.Flag(h.Exists())) - int64(codec.Flag(h.Stored.Kind != keyspace.Absent))
+		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.NextExpiry())
+	case keyspace.StagedRows:
+		if h.Lockable() {
+			h.Record, _ = keyspace.DecodeRecord(c.Value)
 		}
-		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.expiry)
-	case garbageRows:
+		s.effects.NextExpiry = cluster.Earliest(s.effects.NextExpiry, h.Expiry)
+	case keyspace.GarbageRows:
 		s.effects.Dead = true
 	}
 }
@@ -51,14 +52,14 @@ func (s *staged) amend(c *rows.Change, value []byte) {
 
 // isHead reports whether a row is a key's own, or a token's.
 func isHead(row []byte) bool {
-	h := parseHead(row)
-	return h.lockable()
+	h := keyspace.ParseHead(row)
+	return h.Lockable()
 }
 
 // isBeyondClients reports whether a change is to a row that no client's command writes: those of follows, restores, counts and stored scripts.
 func isBeyondClients(c rows.Change) bool {
-	h := parseHead(c.Key)
-	return h.class == sharedRows || (h.class == stagedRows && (len(h.name) == 0 || !slices.Contains([]byte{ofAlarm, ofEvent, ofExchange, ofToken}, h.name[0])))
+	h := keyspace.ParseHead(c.Key)
+	return h.Class == keyspace.SharedRows || (h.Class == keyspace.StagedRows && (len(h.Name) == 0 || !slices.Contains([]byte{keyspace.OfAlarm, keyspace.OfEvent, keyspace.OfExchange, keyspace.OfToken}, h.Name[0])))
 }
 
 func (s *staged) encode() ([]byte, error) {
@@ -66,8 +67,8 @@ func (s *staged) encode() ([]byte, error) {
 	for _, c := range s.changes {
 		size, growth = size+c.Size(), growth+unstagedGrowth(c)
 	}
-	if len(s.changes) > maxChanges-stagedSpareRows || size+growth > eval.MaxChangeBytes-stagedSpareBytes {
-		return nil, errWork
+	if len(s.changes) > keyspace.MaxChanges-stagedSpareRows || size+growth > eval.MaxChangeBytes-stagedSpareBytes {
+		return nil, keyspace.ErrWork
 	}
 	b := make([]byte, 0, 64+size+6*len(s.changes))
 	for _, n := range s.addedKeys {
@@ -96,7 +97,7 @@ func decodeStaged(b []byte, within rows.Span) (s staged, err error) {
 		if r.Bool() {
 			c.Value = r.Bytes()
 		}
-		if len(c.Key) < nameOffset || !within.Contains(c.Key) {
+		if len(c.Key) < keyspace.NameOffset || !within.Contains(c.Key) {
 			return s, errMalformed
 		}
 		s.changes = append(s.changes, c)
@@ -139,7 +140,7 @@ func (s *Share) Stage(changes []byte, told eval.Micros) {
 func stageChanges(x *request, args Args) error {
 	err := x.stage(args)
 	if err != nil && !x.Unfinished {
-		x.refused = err // or the try would count, and its transaction could commit without these changes
+		x.Refused = err // or the try would count, and its transaction could commit without these changes
 	}
 	return err
 }
@@ -148,8 +149,8 @@ func (x *request) stage(args Args) error {
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil || x.sharing == nil || slices.ContainsFunc(s.changes, isBeyondClients) {
 		return errMalformed
-	} else if len(s.changes) > lightWork && x.Lane < eval.Large {
-		return x.needs(eval.Large)
+	} else if len(s.changes) > keyspace.LightWork && x.Lane < eval.Large {
+		return x.NeedLane(eval.Large)
 	}
 	told := codec.NewReader(args[2])
 	x.Clock.Pass(eval.Micros(told.Uint()))
@@ -172,12 +173,12 @@ func applyChanges(x *request, args Args) error {
 	if x.Owner == nil || x.sharing != nil { // a shard makes this command itself, of what it has prepared
 		return errMalformed
 	}
-	x.admitted = true
+	x.Admitted = true
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil {
 		return err
-	} else if len(s.changes) > lightWork && x.Lane < eval.Large {
-		return x.needs(eval.Large)
+	} else if len(s.changes) > keyspace.LightWork && x.Lane < eval.Large {
+		return x.NeedLane(eval.Large)
 	}
 	s.addEffectsTo(x)
 	for _, c := range s.changes {
@@ -192,7 +193,7 @@ func applyChanges(x *request, args Args) error {
 
 func (s *staged) addEffectsTo(x *request) {
 	for db, n := range s.addedKeys {
-		keyCounts{x}.add(DB(db), n)
+		x.CountKeys(keyspace.DB(db), n)
 	}
 	e, put := &s.effects, int64(0)
 	for _, c := range s.changes {

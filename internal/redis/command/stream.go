@@ -6,9 +6,10 @@ import (
 	"encoding/binary"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
-// A stream keeps all that it has in a collection's order (tree.go), where an item is a key behind its length and then
+// A stream keeps all that it has in a collection's order (keyspace/tree.go), where an item is a key behind its length and then
 // a value, and items sort by key. So anything is found, counted or cut off along one path of the tree. A key is the
 // prefix of a section, and a name:
 //
@@ -60,22 +61,23 @@ func (s *streamState) encodeState() []byte {
 
 // stream is a key that is being read or changed. One that is absent comes to be if it is changed.
 type stream struct {
-	*collection
+	*keyspace.Collection
 	streamState
+	x *request
 }
 
-func streamOf(c *collection) *stream {
-	state, ok := decodeStreamState(c.inline)
-	c.damaged = c.damaged || !ok
-	return &stream{collection: c, streamState: state}
+func streamOf(x *request, c *keyspace.Collection) *stream {
+	state, ok := decodeStreamState(c.Inline)
+	c.Damaged = c.Damaged || !ok
+	return &stream{Collection: c, streamState: state, x: x}
 }
 
 // withStream opens a stream, and commits it after use.
 func withStream(x *request, key []byte, use func(*stream) error) error {
-	return x.with(key, streamKind, func(c *collection) error {
-		s := streamOf(c)
+	return x.With(key, keyspace.StreamKind, func(c *keyspace.Collection) error {
+		s := streamOf(x, c)
 		if err := use(s); err != nil {
-			return cmp.Or(c.err(), err)
+			return cmp.Or(c.Err(), err)
 		}
 		s.close()
 		return nil
@@ -84,45 +86,30 @@ func withStream(x *request, key []byte, use func(*stream) error) error {
 
 // close hands the state back to the collection.
 func (s *stream) close() {
-	if s.changed {
-		s.inline = s.encodeState()
+	if s.Changed {
+		s.Inline = s.encodeState()
 	}
-}
-
-// splitItem gives nothing of an item that is none, as one from a node that could not be read.
-func splitItem(item []byte) (key, value []byte) {
-	n, size := binary.Uvarint(item)
-	if size <= 0 || n > uint64(len(item)-size) {
-		return nil, nil
-	}
-	return item[size:][:n], item[size:][n:]
-}
-
-// withoutValue is all of an item that a search needs.
-func withoutValue(item []byte) []byte {
-	_, value := splitItem(item)
-	return item[:len(item)-len(value)]
 }
 
 // section is a stream's items with one prefix, in the order of their names.
 type section struct {
-	c      *collection
+	c      *keyspace.Collection
 	prefix []byte
 }
 
-func (s *stream) entries() section { return section{s.collection, entriesPrefix} }
-func (s *stream) groups() section  { return section{s.collection, groupsPrefix} }
+func (s *stream) entries() section { return section{s.Collection, entriesPrefix} }
+func (s *stream) groups() section  { return section{s.Collection, groupsPrefix} }
 
 // place compares an item with the section, and if it is within returns its name and value.
 func (s section) place(item []byte) (order int, name, value []byte) {
-	key, value := splitItem(item)
+	key, value := keyspace.SplitStreamItem(item)
 	n := min(len(key), len(s.prefix))
 	return bytes.Compare(key[:n], s.prefix), key[n:], value
 }
 
 // find returns a name's rank in the whole order, or the one that it would have.
 func (s section) find(name []byte) (rank int, value []byte, found bool) {
-	rank, last := s.c.seek(func(item []byte) bool {
+	rank, last := s.c.Seek(func(item []byte) bool {
 		order, other, _ := s.place(item)
 		return order < 0 || (order == 0 && bytes.Compare(other, name) <= 0)
 	})
@@ -133,32 +120,32 @@ func (s section) find(name []byte) (rank int, value []byte, found bool) {
 }
 
 // all returns the ranks of the section's items.
-func (s section) all() rankRange {
+func (s section) all() keyspace.RankRange {
 	lo, _, _ := s.find(nil)
-	return rankRange{lo, max(lo, s.c.rank(func(item []byte) bool { order, _, _ := s.place(item); return order <= 0 }))}
+	return keyspace.RankRange{Lo: lo, Hi: max(lo, s.c.Rank(func(item []byte) bool { order, _, _ := s.place(item); return order <= 0 }))}
 }
 
 // between returns the ranks from one id to another, both included.
-func (s section) between(first, last streamID) rankRange {
+func (s section) between(first, last streamID) keyspace.RankRange {
 	lo, _, _ := s.find(first.name())
 	hi, _, found := s.find(last.name())
-	return rankRange{lo, max(lo, hi+int(codec.Flag(found)))}
+	return keyspace.RankRange{Lo: lo, Hi: max(lo, hi+int(codec.Flag(found)))}
 }
 
 // each visits names and values until visit returns false. It may keep them, and must not write.
-func (s section) each(r rankRange, backward bool, visit func(name, value []byte) bool) {
-	s.c.each(r.lo, r.hi, backward, func(item []byte) bool {
+func (s section) each(r keyspace.RankRange, backward bool, visit func(name, value []byte) bool) {
+	s.c.Each(r.Lo, r.Hi, backward, func(item []byte) bool {
 		_, name, value := s.place(item)
 		return visit(name, value)
 	})
 }
 
 // list returns what each would visit.
-func (s section) list(r rankRange) []member {
-	items := s.c.slice(r.lo, r.hi, false)
-	members := make([]member, len(items))
+func (s section) list(r keyspace.RankRange) []keyspace.Member {
+	items := s.c.Slice(r.Lo, r.Hi, false)
+	members := make([]keyspace.Member, len(items))
 	for i, item := range items {
-		_, members[i].name, members[i].value = s.place(item)
+		_, members[i].Name, members[i].Value = s.place(item)
 	}
 	return members
 }
@@ -173,9 +160,9 @@ func (s section) item(name, value []byte) []byte {
 func (s section) put(name, value []byte) (added bool) {
 	rank, old, found := s.find(name)
 	if !found {
-		s.c.insert(rank, s.item(name, value))
+		s.c.Insert(rank, s.item(name, value))
 	} else if !bytes.Equal(old, value) {
-		s.c.overwrite(rank, s.item(name, value))
+		s.c.Overwrite(rank, s.item(name, value))
 	}
 	return !found
 }
@@ -184,7 +171,7 @@ func (s section) put(name, value []byte) (added bool) {
 func (s section) remove(name []byte) (value []byte, found bool) {
 	rank, value, found := s.find(name)
 	if found {
-		s.c.cut(rank, rank+1)
+		s.c.Cut(rank, rank+1)
 	}
 	return value, found
 }
@@ -192,15 +179,5 @@ func (s section) remove(name []byte) (value []byte, found bool) {
 // clear removes all the items, at a cost that does not grow with them.
 func (s section) clear() {
 	all := s.all()
-	s.c.removeRanks(all.lo, all.hi)
-}
-
-func (r rankRange) len() int { return r.hi - r.lo }
-
-// edge returns up to n of the ranks at the start, or at the end.
-func (r rankRange) edge(n int64, last bool) rankRange {
-	if n = min(n, int64(r.len())); last {
-		return rankRange{r.hi - int(n), r.hi}
-	}
-	return rankRange{r.lo, r.lo + int(n)}
+	s.c.RemoveRanks(all.Lo, all.Hi)
 }

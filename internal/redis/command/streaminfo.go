@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -18,13 +19,13 @@ func xinfo(x *request, args Args) error {
 		return err
 	}
 	return withStream(x, args[2], func(s *stream) (err error) {
-		s.browsing = true
+		s.Browsing = true
 		i, rest := streamInfo{s, fullCount}, args[3:]
 		switch {
-		case !s.exists():
+		case !s.Exists():
 			return errNoKey
 		case sub == "groups":
-			return s.groups().replyEach(s.groups().all(), false, i.groupInBrief)
+			return s.groups().replyEach(i.x, s.groups().all(), false, i.groupInBrief)
 		case sub == "consumers":
 			return i.consumersInBrief(rest[0])
 		case len(rest) == 0:
@@ -50,12 +51,12 @@ type streamInfo struct {
 	most int64
 }
 
-func (i streamInfo) startMap(pairs int)   { i.x.out = i.x.proto.AppendMap(i.x.out, pairs) }
-func (i streamInfo) label(name string)    { i.x.out = resp.AppendBulk(i.x.out, name) }
+func (i streamInfo) startMap(pairs int)   { i.x.Out = i.x.proto.AppendMap(i.x.Out, pairs) }
+func (i streamInfo) label(name string)    { i.x.Out = resp.AppendBulk(i.x.Out, name) }
 func (i streamInfo) tellName(name []byte) { i.label("name"); _ = i.x.bulk(name) }
 func (i streamInfo) tellID(name string, id streamID) {
 	i.label(name)
-	i.x.out = id.appendReply(i.x.out)
+	i.x.Out = id.appendReply(i.x.Out)
 }
 func (i streamInfo) tellCount(name string, n int) { i.tell(name, int64(n), true) }
 
@@ -76,14 +77,14 @@ func (i streamInfo) tellTime(name string, at cluster.Millis, spell func(cluster.
 	}
 }
 
-func (i streamInfo) date(at cluster.Millis) int64 { return int64(shifted(at, i.x.Lead)) }
+func (i streamInfo) date(at cluster.Millis) int64 { return int64(keyspace.Shifted(at, i.x.Lead)) }
 
 // state starts the stream's map. It has no radix tree, and counts its own nodes in that one's place.
 func (i streamInfo) state(morePairs int) {
 	i.startMap(7 + morePairs)
 	i.tellCount("length", i.length)
-	i.tellCount("radix-tree-keys", i.rows[orderPart]+min(i.length, 1))
-	i.tellCount("radix-tree-nodes", i.rows[orderPart]+min(i.length, 1)+1)
+	i.tellCount("radix-tree-keys", i.NodeRows()+min(i.length, 1))
+	i.tellCount("radix-tree-nodes", i.NodeRows()+min(i.length, 1)+1)
 	i.tellID("last-generated-id", i.last)
 	i.tellID("max-deleted-entry-id", i.deleted)
 	i.tell("entries-added", i.added, true)
@@ -92,12 +93,12 @@ func (i streamInfo) state(morePairs int) {
 
 func (i streamInfo) inBrief() error {
 	i.state(3)
-	i.tellCount("groups", i.groups().all().len())
+	i.tellCount("groups", i.groups().all().Len())
 	for n, name := range []string{"first-entry", "last-entry"} {
 		if i.label(name); i.length == 0 {
 			_ = i.x.null()
 		}
-		i.entries().each(i.held().edge(1, n == 1), false, func(name, fields []byte) bool { i.replyEntry(idNamed(name), fields); return false })
+		i.entries().each(i.held().Edge(1, n == 1), false, func(name, fields []byte) bool { i.replyEntry(idNamed(name), fields); return false })
 	}
 	return nil
 }
@@ -105,9 +106,9 @@ func (i streamInfo) inBrief() error {
 func (i streamInfo) inFull() error {
 	i.state(2)
 	i.label("entries")
-	_ = i.replyEntries(i.held().edge(i.most, false), false)
+	_ = i.replyEntries(i.held().Edge(i.most, false), false)
 	i.label("groups")
-	return i.groups().replyEach(i.groups().all(), false, i.groupInFull)
+	return i.groups().replyEach(i.x, i.groups().all(), false, i.groupInFull)
 }
 
 func (i streamInfo) progress(g *streamGroup) {
@@ -121,8 +122,8 @@ func (i streamInfo) groupInBrief(name, value []byte) {
 	g := i.decodeGroup(name, value)
 	i.startMap(6)
 	i.tellName(name)
-	i.tellCount("consumers", g.consumers().all().len())
-	i.tellCount("pending", g.pending().all().len())
+	i.tellCount("consumers", g.consumers().all().Len())
+	i.tellCount("pending", g.pending().all().Len())
 	i.progress(g)
 }
 
@@ -133,7 +134,7 @@ func (i streamInfo) groupInFull(name, value []byte) {
 	i.progress(g)
 	i.deliveries(g, g.pending(), true)
 	i.label("consumers")
-	_ = g.consumers().replyEach(g.consumers().all(), false, func(name, value []byte) {
+	_ = g.consumers().replyEach(i.x, g.consumers().all(), false, func(name, value []byte) {
 		c := g.decodeConsumer(name, value)
 		i.startMap(5)
 		i.tellName(name)
@@ -145,29 +146,29 @@ func (i streamInfo) groupInFull(name, value []byte) {
 
 func (i streamInfo) deliveries(g *streamGroup, from section, withOwners bool) {
 	x, all := i.x, from.all()
-	i.tellCount("pel-count", all.len())
+	i.tellCount("pel-count", all.Len())
 	i.label("pending")
-	_ = from.replyEach(all.edge(i.most, false), false, func(name, value []byte) {
+	_ = from.replyEach(i.x, all.Edge(i.most, false), false, func(name, value []byte) {
 		d := g.listed(name, value)
 		if withOwners {
-			x.out = resp.AppendBulk(d.id.appendReply(resp.AppendArray(x.out, 4)), d.owner)
+			x.Out = resp.AppendBulk(d.id.appendReply(resp.AppendArray(x.Out, 4)), d.owner)
 		} else {
-			x.out = d.id.appendReply(resp.AppendArray(x.out, 3))
+			x.Out = d.id.appendReply(resp.AppendArray(x.Out, 3))
 		}
-		x.out = resp.AppendInt(resp.AppendInt(x.out, i.date(d.at)), d.count)
+		x.Out = resp.AppendInt(resp.AppendInt(x.Out, i.date(d.at)), d.count)
 	})
 }
 
 func (i streamInfo) consumersInBrief(group []byte) error {
 	g := i.group(group)
 	if g == nil {
-		return errNoGroup(i.name, group)
+		return errNoGroup(i.Name, group)
 	}
-	return g.consumers().replyEach(g.consumers().all(), false, func(name, value []byte) {
+	return g.consumers().replyEach(i.x, g.consumers().all(), false, func(name, value []byte) {
 		c := g.decodeConsumer(name, value)
 		i.startMap(4)
 		i.tellName(name)
-		i.tellCount("pending", c.owned().all().len())
+		i.tellCount("pending", c.owned().all().Len())
 		i.tellTime("idle", c.seen, i.since)
 		i.tellTime("inactive", c.active, i.since)
 	})

@@ -5,17 +5,15 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
 // This file turns a stream into the items of backups, payloads and RDB files, and back.
 
-// streamFrame counts the items that stand for no item of the order: rdb.StreamStart and rdb.StreamState.
-const streamFrame = 2
-
 // eachItem gives all of the stream, with its times as they are stored, until visit returns false.
 func (s *stream) eachItem(visit func(rdb.StreamItem) bool) {
-	s.browsing = true
+	s.Browsing = true
 	wanted := true
 	give := func(it rdb.StreamItem) bool {
 		wanted = wanted && visit(it)
@@ -26,11 +24,11 @@ func (s *stream) eachItem(visit func(rdb.StreamItem) bool) {
 		return give(rdb.StreamItem{Kind: rdb.StreamEntry, ID: rdb.StreamID(idNamed(name)), Text: fields})
 	})
 	groups := s.groups().all()
-	give(rdb.StreamItem{Kind: rdb.StreamState, ID: rdb.StreamID(s.last), Count: s.added, Deleted: rdb.StreamID(s.deleted), Following: groups.len()})
+	give(rdb.StreamItem{Kind: rdb.StreamState, ID: rdb.StreamID(s.last), Count: s.added, Deleted: rdb.StreamID(s.deleted), Following: groups.Len()})
 	s.groups().each(groups, false, func(name, value []byte) bool {
 		g := s.decodeGroup(name, value)
 		pending, consumers := g.pending().all(), g.consumers().all()
-		give(rdb.StreamItem{Kind: rdb.StreamGroup, Text: name, ID: rdb.StreamID(g.delivered), Count: g.read, Following: pending.len(), Consumers: consumers.len()})
+		give(rdb.StreamItem{Kind: rdb.StreamGroup, Text: name, ID: rdb.StreamID(g.delivered), Count: g.read, Following: pending.Len(), Consumers: consumers.Len()})
 		g.pending().each(pending, false, func(name, value []byte) bool {
 			d := decodeDelivery(name, value)
 			return give(rdb.StreamItem{Kind: rdb.StreamPending, ID: rdb.StreamID(d.id), Count: d.count, Time: int64(d.at)})
@@ -38,7 +36,7 @@ func (s *stream) eachItem(visit func(rdb.StreamItem) bool) {
 		g.consumers().each(consumers, false, func(name, value []byte) bool {
 			c := g.decodeConsumer(name, value)
 			owned := c.owned().all()
-			give(rdb.StreamItem{Kind: rdb.StreamConsumer, Text: name, Time: int64(c.seen), Active: int64(c.active), Following: owned.len()})
+			give(rdb.StreamItem{Kind: rdb.StreamConsumer, Text: name, Time: int64(c.seen), Active: int64(c.active), Following: owned.Len()})
 			c.owned().each(owned, false, func(name, _ []byte) bool {
 				return give(rdb.StreamItem{Kind: rdb.StreamOwned, ID: rdb.StreamID(idNamed(name))})
 			})
@@ -54,7 +52,7 @@ func shiftStreamItem(numbers []byte, by cluster.Millis) []byte {
 	if it.Time == 0 && it.Active == 0 {
 		return numbers
 	}
-	it.Time, it.Active = int64(shifted(cluster.Millis(it.Time), by)), int64(shifted(cluster.Millis(it.Active), by))
+	it.Time, it.Active = int64(keyspace.Shifted(cluster.Millis(it.Time), by)), int64(keyspace.Shifted(cluster.Millis(it.Active), by))
 	return it.Member().Value
 }
 
@@ -69,11 +67,11 @@ type streamBuilding struct {
 
 // addItems is addEntry for a stream, but for the commit.
 func (s *stream) addItems(e *Entry) error {
-	s.changed = true
+	s.Changed = true
 	for v := range slices.Chunk(e.Values, 2) {
 		it, ok := rdb.StreamItemOf(rdb.Member{Name: v[0], Value: v[1]})
-		if !ok || !s.addItem(&it) || s.x.exceeded() != nil {
-			return cmp.Or[error](s.err(), errFormat)
+		if !ok || !s.addItem(&it) || s.x.Exceeded() != nil {
+			return cmp.Or[error](s.Err(), errFormat)
 		}
 	}
 	switch s.building.taken += e.Members(); {

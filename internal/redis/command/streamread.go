@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -72,24 +73,24 @@ func parseStreamRead(args Args) (r streamRead, err error) {
 // xread is also XREADGROUP. It replies nil if it has nothing to give.
 func xread(x *request, args Args) error {
 	r, err := parseStreamRead(args)
-	start, served := len(x.out), 0
+	start, served := len(x.Out), 0
 	for i := 0; i < len(r.keys) && err == nil; i++ {
 		begin := func() {
 			if served++; x.proto == resp.RESP2 {
-				x.out = resp.AppendArray(x.out, 2)
+				x.Out = resp.AppendArray(x.Out, 2)
 			}
-			x.out = resp.AppendBulk(x.out, r.keys[i])
+			x.Out = resp.AppendBulk(x.Out, r.keys[i])
 		}
 		err = withStream(x, r.keys[i], func(s *stream) error {
 			if r.grouped {
 				return r.readAsGroup(s, r.ids[i], begin)
 			}
 			found, err := s.following(r.ids[i])
-			if err != nil || found.len() == 0 {
+			if err != nil || found.Len() == 0 {
 				return err
 			}
 			begin()
-			return s.replyEntries(found.edge(r.count, false), false)
+			return s.replyEntries(found.Edge(r.count, false), false)
 		})
 	}
 	switch {
@@ -100,20 +101,20 @@ func xread(x *request, args Args) error {
 	case x.proto == resp.RESP2:
 		enclose(x, start, served)
 	default:
-		x.out = slices.Insert(x.out, start, x.proto.AppendMap(nil, served)...)
+		x.Out = slices.Insert(x.Out, start, x.proto.AppendMap(nil, served)...)
 	}
 	return nil
 }
 
 // following returns the ranks of the entries that an id of XREAD asks for.
-func (s *stream) following(arg []byte) (rankRange, error) {
+func (s *stream) following(arg []byte) (keyspace.RankRange, error) {
 	switch string(arg) {
 	case "$":
-		return rankRange{}, nil
+		return keyspace.RankRange{}, nil
 	case "+":
-		return s.held().edge(1, true), nil
+		return s.held().Edge(1, true), nil
 	case ">":
-		return rankRange{}, Errorf("The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
+		return keyspace.RankRange{}, Errorf("The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.")
 	}
 	id, err := parseID(arg, 0)
 	return s.after(id), err
@@ -124,7 +125,7 @@ func (r *streamRead) readAsGroup(s *stream, arg []byte, begin func()) error {
 	g := s.group(r.group)
 	switch {
 	case g == nil:
-		return errNoKeyOrGroup(s.name, r.group, " in XREADGROUP with GROUP option")
+		return errNoKeyOrGroup(s.Name, r.group, " in XREADGROUP with GROUP option")
 	case Is(arg, "$") || Is(arg, "+"):
 		return Errorf("The %[1]s ID is meaningless in the context of XREADGROUP: you want to read the history of this consumer by specifying a proper ID, "+
 			"or use the > ID to get new messages. The %[1]s ID would just return an empty result set.", arg)
@@ -134,7 +135,7 @@ func (r *streamRead) readAsGroup(s *stream, arg []byte, begin func()) error {
 			begin()
 			return c.readAgain(arg, r.count)
 		}
-		entries := s.entries().list(s.after(g.delivered).edge(r.count, false))
+		entries := s.entries().list(s.after(g.delivered).Edge(r.count, false))
 		if len(entries) == 0 {
 			return nil
 		}
@@ -144,12 +145,12 @@ func (r *streamRead) readAsGroup(s *stream, arg []byte, begin func()) error {
 }
 
 // deliver replies with the group's next entries.
-func (c *consumer) deliver(entries []member, awaitsAck bool) error {
+func (c *consumer) deliver(entries []keyspace.Member, awaitsAck bool) error {
 	g, x := c.g, c.g.s.x
-	x.out = resp.AppendArray(x.out, len(entries))
-	err := forEach(x, entries, func(e member) error {
-		id := idNamed(e.name)
-		g.s.replyEntry(id, e.value)
+	x.Out = resp.AppendArray(x.Out, len(entries))
+	err := forEach(x, entries, func(e keyspace.Member) error {
+		id := idNamed(e.Name)
+		g.s.replyEntry(id, e.Value)
 		if g.pass(id); awaitsAck {
 			d, _ := g.delivery(id) // it may be pending if the group was set back
 			d.at, d.count, c.active = x.Now, 1, x.Now
@@ -170,13 +171,13 @@ func (c *consumer) readAgain(arg []byte, count int64) error {
 		count = 0
 	}
 	s, x := c.g.s, c.g.s.x
-	owned := c.owned().list(c.owned().between(after.next(), greatestID).edge(count, false))
-	x.out = resp.AppendArray(x.out, len(owned))
-	return forEach(x, owned, func(m member) error {
-		d := c.g.listed(m.name, nil)
-		_, fields, exists := s.entries().find(m.name)
+	owned := c.owned().list(c.owned().between(after.next(), greatestID).Edge(count, false))
+	x.Out = resp.AppendArray(x.Out, len(owned))
+	return forEach(x, owned, func(m keyspace.Member) error {
+		d := c.g.listed(m.Name, nil)
+		_, fields, exists := s.entries().find(m.Name)
 		if !exists {
-			x.out = d.id.appendReply(resp.AppendArray(x.out, 2))
+			x.Out = d.id.appendReply(resp.AppendArray(x.Out, 2))
 			return x.nullArray()
 		}
 		s.replyEntry(d.id, fields)
@@ -224,9 +225,9 @@ func tellLastID(x *request, args Args) error {
 func countFollowing(x *request, args Args) error {
 	err := withStream(x, args[1], func(s *stream) error {
 		found, err := s.following(args[2])
-		return cmp.Or(err, x.integer(int64(found.len())))
+		return cmp.Or(err, x.integer(int64(found.Len())))
 	})
-	if errors.Is(err, errWrongType) {
+	if errors.Is(err, keyspace.ErrWrongType) {
 		return x.integer(0)
 	}
 	return err
@@ -234,5 +235,5 @@ func countFollowing(x *request, args Args) error {
 
 // countUnread is "_xunread key group".
 func countUnread(x *request, args Args) error {
-	return withGroup(x, args, func(g *streamGroup) error { return x.integer(int64(g.s.after(g.delivered).len())) })
+	return withGroup(x, args, func(g *streamGroup) error { return x.integer(int64(g.s.after(g.delivered).Len())) })
 }

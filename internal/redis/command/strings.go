@@ -6,34 +6,35 @@ import (
 	"strconv"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-func (x *request) loadString(key []byte) (head, error) {
-	h, err := x.load(key)
-	if err == nil && h.exists() && h.kind != stringKind {
-		err = errWrongType
+func (x *request) loadString(key []byte) (keyspace.Head, error) {
+	h, err := x.Load(key)
+	if err == nil && h.Exists() && h.Kind != keyspace.StringKind {
+		err = keyspace.ErrWrongType
 	}
 	return h, err
 }
 
 // replace makes a key a string that never expires.
-func (x *request) replace(h *head, value []byte) {
-	h.record = record{kind: stringKind, payload: value}
-	x.save(h)
+func (x *request) replace(h *keyspace.Head, value []byte) {
+	h.Record = keyspace.Record{Kind: keyspace.StringKind, Payload: value}
+	x.Save(h)
 }
 
 // update makes a key a string, and keeps its expiry if it exists.
-func (x *request) update(h *head, value []byte) {
-	if !h.exists() {
-		h.expiry = 0
+func (x *request) update(h *keyspace.Head, value []byte) {
+	if !h.Exists() {
+		h.Expiry = 0
 	}
-	h.kind, h.payload = stringKind, value
-	x.save(h)
+	h.Kind, h.Payload = keyspace.StringKind, value
+	x.Save(h)
 }
 
 // onString adapts a command whose first argument is a string's key.
-func onString(run func(*request, head, Args) error) func(*request, Args) error {
+func onString(run func(*request, keyspace.Head, Args) error) func(*request, Args) error {
 	return func(x *request, args Args) error {
 		h, err := x.loadString(args[1])
 		if err != nil {
@@ -43,38 +44,38 @@ func onString(run func(*request, head, Args) error) func(*request, Args) error {
 	}
 }
 
-func get(x *request, h head, _ Args) error { return x.bulkOrNull(h.payload, h.exists()) }
+func get(x *request, h keyspace.Head, _ Args) error { return x.bulkOrNull(h.Payload, h.Exists()) }
 
-func strlen(x *request, h head, _ Args) error { return x.integer(int64(len(h.payload))) }
+func strlen(x *request, h keyspace.Head, _ Args) error { return x.integer(int64(len(h.Payload))) }
 
-func getdel(x *request, h head, _ Args) error {
-	if !h.exists() {
+func getdel(x *request, h keyspace.Head, _ Args) error {
+	if !h.Exists() {
 		return x.null()
 	}
-	value := h.payload
-	x.remove(&h)
+	value := h.Payload
+	x.Remove(&h)
 	return x.bulk(value)
 }
 
-func getset(x *request, h head, args Args) error {
+func getset(x *request, h keyspace.Head, args Args) error {
 	old := h
 	x.replace(&h, args[2])
 	return get(x, old, nil)
 }
 
-func delifeq(x *request, h head, args Args) error {
-	equal := h.exists() && bytes.Equal(h.payload, args[2])
+func delifeq(x *request, h keyspace.Head, args Args) error {
+	equal := h.Exists() && bytes.Equal(h.Payload, args[2])
 	if equal {
-		x.remove(&h)
+		x.Remove(&h)
 	}
 	return x.boolean(equal)
 }
 
-func appendTo(x *request, h head, args Args) error {
-	if len(h.payload)+len(args[2]) > MaxValueBytes {
+func appendTo(x *request, h keyspace.Head, args Args) error {
+	if len(h.Payload)+len(args[2]) > MaxValueBytes {
 		return errValueSize
 	}
-	x.update(&h, slices.Concat(h.payload, args[2]))
+	x.update(&h, slices.Concat(h.Payload, args[2]))
 	return strlen(x, h, nil)
 }
 
@@ -158,7 +159,7 @@ func (x *request) set(name string, key, value []byte, o *setOptions) error {
 	if err != nil {
 		return err
 	}
-	load := x.load
+	load := x.Load
 	if o.get || o.condition == "ifeq" {
 		load = x.loadString
 	}
@@ -169,11 +170,11 @@ func (x *request) set(name string, key, value []byte, o *setOptions) error {
 	old, met := h, true
 	switch o.condition {
 	case "nx":
-		met = !h.exists()
+		met = !h.Exists()
 	case "xx":
-		met = h.exists()
+		met = h.Exists()
 	case "ifeq":
-		met = h.exists() && bytes.Equal(h.payload, o.expected)
+		met = h.Exists() && bytes.Equal(h.Payload, o.expected)
 	}
 	switch {
 	case !met:
@@ -182,8 +183,8 @@ func (x *request) set(name string, key, value []byte, o *setOptions) error {
 	case expiry == 0:
 		x.replace(&h, value)
 	default:
-		h.kind, h.payload = stringKind, value
-		x.saveUntil(&h, expiry)
+		h.Kind, h.Payload = keyspace.StringKind, value
+		x.SaveUntil(&h, expiry)
 	}
 	switch {
 	case o.get:
@@ -207,33 +208,33 @@ func getex(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	if !h.exists() {
+	if !h.Exists() {
 		return x.null()
 	}
-	value := h.payload
+	value := h.Payload
 	if expiry != 0 {
-		x.saveUntil(&h, expiry)
-	} else if o.lifetime == "persist" && h.expiry != 0 {
+		x.SaveUntil(&h, expiry)
+	} else if o.lifetime == "persist" && h.Expiry != 0 {
 		x.replace(&h, value)
 	}
 	return x.bulk(value)
 }
 
 func mget(x *request, args Args) error {
-	x.out = resp.AppendArray(x.out, len(args)-1)
+	x.Out = resp.AppendArray(x.Out, len(args)-1)
 	for _, key := range args[1:] {
-		h, err := x.load(key)
+		h, err := x.Load(key)
 		if err != nil {
 			return err
 		}
-		_ = x.bulkOrNull(h.payload, h.kind == stringKind)
+		_ = x.bulkOrNull(h.Payload, h.Kind == keyspace.StringKind)
 	}
 	return nil
 }
 
 func (x *request) setPairs(pairs Args) error {
 	for pair := range slices.Chunk(pairs, 2) {
-		h, err := x.load(pair[0])
+		h, err := x.Load(pair[0])
 		if err != nil {
 			return err
 		}
@@ -258,9 +259,9 @@ func msetnx(x *request, args Args) error {
 		return ArityError("msetnx")
 	}
 	for pair := range slices.Chunk(args[1:], 2) {
-		if h, err := x.load(pair[0]); err != nil {
+		if h, err := x.Load(pair[0]); err != nil {
 			return err
-		} else if h.exists() {
+		} else if h.Exists() {
 			return x.integer(0)
 		}
 	}
@@ -286,22 +287,22 @@ func incr(sign int64) func(*request, Args) error {
 		if err != nil {
 			return err
 		}
-		sum, err := addInt(h.payload, h.exists(), sign*by, ErrNotInt)
+		sum, err := addInt(h.Payload, h.Exists(), sign*by, ErrNotInt)
 		if err != nil {
 			return err
 		}
-		x.payload = strconv.AppendInt(x.payload[:0], sum, 10)
-		x.update(&h, x.payload)
+		x.Scratch = strconv.AppendInt(x.Scratch[:0], sum, 10)
+		x.update(&h, x.Scratch)
 		return x.integer(sum)
 	}
 }
 
-func incrbyfloat(x *request, h head, args Args) error {
+func incrbyfloat(x *request, h keyspace.Head, args Args) error {
 	by, ok := parseFloat(args[2])
 	if !ok {
 		return errNotFloat
 	}
-	sum, err := x.addFloat(h.payload, h.exists(), by, errNotFloat)
+	sum, err := x.addFloat(h.Payload, h.Exists(), by, errNotFloat)
 	if err != nil {
 		return err
 	}
@@ -322,7 +323,7 @@ func getrange(x *request, args Args) error {
 	if start < 0 && end < 0 && start > end {
 		return x.bulk(nil)
 	}
-	size := int64(len(h.payload))
+	size := int64(len(h.Payload))
 	if start < 0 {
 		start = max(size+start, 0)
 	}
@@ -332,7 +333,7 @@ func getrange(x *request, args Args) error {
 	if end = min(end, size-1); start > end {
 		return x.bulk(nil)
 	}
-	return x.bulk(h.payload[start : end+1])
+	return x.bulk(h.Payload[start : end+1])
 }
 
 func setrange(x *request, args Args) error {
@@ -351,8 +352,8 @@ func setrange(x *request, args Args) error {
 		if offset > int64(MaxValueBytes-len(patch)) {
 			return errValueSize
 		}
-		value := make([]byte, max(len(h.payload), int(offset)+len(patch)))
-		copy(value, h.payload)
+		value := make([]byte, max(len(h.Payload), int(offset)+len(patch)))
+		copy(value, h.Payload)
 		copy(value[offset:], patch)
 		x.update(&h, value)
 	}

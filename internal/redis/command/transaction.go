@@ -6,36 +6,37 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // watch is "_watch key". In an absent key's place it leaves a marker, which any
 // change to the key destroys. If that takes a write and this is a read, it replies nil.
-func watch(x *request, h head) error {
+func watch(x *request, h keyspace.Head) error {
 	var until cluster.Millis
-	if !h.exists() {
-		if h.expiry < x.Now.Add(WatchLife) {
+	if !h.Exists() {
+		if h.Expiry < x.Now.Add(WatchLife) {
 			if !x.Writable {
 				return x.null()
 			}
-			renewed := h.expiry != 0
-			if h.expiry = x.Now.Add(2 * WatchLife); renewed {
-				x.putHead(&h) // with its old stamp, which others are watching
+			renewed := h.Expiry != 0
+			if h.Expiry = x.Now.Add(2 * WatchLife); renewed {
+				x.PutHead(&h) // with its old stamp, which others are watching
 			} else {
-				x.save(&h)
+				x.Save(&h)
 			}
 		}
-		until = h.expiry
+		until = h.Expiry
 	}
-	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.name), uint64(h.db), h.stamp, uint64(until), x.fieldsLeft(&h)))
+	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.Name), uint64(h.DB), h.Stamp, uint64(until), x.fieldsLeft(&h)))
 }
 
 // fieldsLeft counts a hash's fields, which can expire without changing its stamp.
-func (x *request) fieldsLeft(h *head) uint64 {
-	if h.kind.family() != hashKind {
+func (x *request) fieldsLeft(h *keyspace.Head) uint64 {
+	if h.Kind.Family() != keyspace.HashKind {
 		return 0
 	}
-	return uint64(x.collectionOf(h, hashKind).len())
+	return uint64(x.CollectionOf(h, keyspace.HashKind).Len())
 }
 
 // Transaction returns a command that replies as EXEC does. It takes the tokens
@@ -91,15 +92,15 @@ func watchesHold(x *request, tokens []byte) (bool, error) {
 		if r.Err() != nil || db >= Databases {
 			return false, errMalformed
 		}
-		h, err := x.loadIn(DB(db), key)
+		h, err := x.LoadIn(keyspace.DB(db), key)
 		if err != nil {
 			return false, err
 		}
-		if gone := !h.exists() && h.expiry == 0; gone && x.expired(until) {
+		if gone := !h.Exists() && h.Expiry == 0; gone && x.HasExpired(until) {
 			// Nil would claim a change, of which there is no trace either way.
 			return false, resp.Error("EXECABORT Transaction discarded because the WATCH on an absent key is too old")
-		} else if gone || h.stamp != stamp || h.exists() != (until == 0) || x.fieldsLeft(&h) != fields {
-			x.out = x.proto.AppendNilArray(x.out)
+		} else if gone || h.Stamp != stamp || h.Exists() != (until == 0) || x.fieldsLeft(&h) != fields {
+			x.Out = x.proto.AppendNilArray(x.Out)
 			return false, nil
 		}
 	}
@@ -114,7 +115,7 @@ func Discarded(cause error) error {
 // runQueued runs a transaction's commands. One that is past a limit fails them all.
 // With a token so does an unknown script, since no repeat could make up for it.
 func runQueued(x *request, commands [][]byte, hasToken bool) error {
-	x.out = resp.AppendArray(x.out, len(commands))
+	x.Out = resp.AppendArray(x.Out, len(commands))
 	var queued Args
 	var sources Sources
 	for _, encoded := range commands {
@@ -122,15 +123,15 @@ func runQueued(x *request, commands [][]byte, hasToken bool) error {
 		if queued = args; err != nil {
 			return err
 		}
-		x.work -= repeated / sourceBytesPerWork // it is compiled by now
+		x.Work -= repeated / sourceBytesPerWork // it is compiled by now
 		if standsAlone(queued) {
 			_ = x.ok()
 			continue
 		}
 		failure := try(x, LookupQueued(queued[0]), queued)
-		if err := x.exceeded(); err != nil {
+		if err := x.Exceeded(); err != nil {
 			return err
-		} else if hasToken && spendsNoToken(failure) && !x.lacksRows() {
+		} else if hasToken && spendsNoToken(failure) && !x.LacksRows() {
 			return Discarded(failure)
 		} else if x.failsWhole(failure) {
 			return failure

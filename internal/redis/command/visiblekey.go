@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
 // searchPages bounds the search of RandomKeyFor.
@@ -17,7 +19,7 @@ func (k Keyspace) RandomKeyFor(r *Rights, random *rand.Rand) ([]byte, error) {
 	start := random.Uint64N(1 << cursorBits)
 	cursor, wrapped := start, false
 	for range searchPages {
-		next, keys, err := k.Scan(Words(strconv.FormatUint(cursor, 10), "count", strconv.Itoa(stepKeys)))
+		next, keys, err := k.Scan(Words(strconv.FormatUint(cursor, 10), "count", strconv.Itoa(keyspace.StepKeys)))
 		if err != nil {
 			return nil, err
 		} else if keys = slices.DeleteFunc(keys, r.Hides); len(keys) > 0 {

@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 import (
 	"encoding/binary"
@@ -15,9 +15,9 @@ import (
 //
 // A node is its height, and then for each item of a leaf the item behind its length,
 // or for each child its number, count and first item. Lists leave that item empty, and streams its value.
-//
-// nodeBytes is the size past which a node is split. A change logs one node of each height.
-const nodeBytes = 1024
+
+// NodeBytes is the size past which a node is split. A change logs one node of each height.
+const NodeBytes = 1024
 
 // browsedBytes is about the most memory that the nodes of a collection take while it is browsing.
 const browsedBytes = 256 << 10
@@ -71,7 +71,7 @@ func (n *node) size() int {
 }
 
 // overfull leaves both halves of an inner node two children, however long their items.
-func (n *node) overfull() bool { return len(n.items) >= 2+2*min(n.height, 1) && n.size() > nodeBytes }
+func (n *node) overfull() bool { return len(n.items) >= 2+2*min(n.height, 1) && n.size() > NodeBytes }
 
 func (n *node) append(dst []byte) []byte {
 	dst = codec.AppendUints(dst, uint64(n.height))
@@ -93,7 +93,7 @@ func (n *node) append(dst []byte) []byte {
 }
 
 // decodeNode is most of what a command on a large collection costs, so it does without a codec.Reader.
-func (c *collection) decodeNode(b []byte) *node {
+func (c *Collection) decodeNode(b []byte) *node {
 	n := c.x.nodes.borrow()
 	height, at := uvarintAt(b, 0)
 	items, members := c.x.nodes.scratch(n), 0
@@ -113,13 +113,13 @@ func (c *collection) decodeNode(b []byte) *node {
 		}
 	}
 	if c.x.nodes.fill(n, items); at > len(b) {
-		c.damaged = true
+		c.Damaged = true
 		return &node{}
 	}
 	if n.height, n.stored, n.decoded = int(height), len(b), b; height == 0 {
 		n.members = members
 	}
-	c.x.work += len(items) / 16
+	c.x.Work += len(items) / 16
 	return n
 }
 
@@ -135,16 +135,16 @@ func uvarintAt(b []byte, at int) (n uint64, next int) {
 
 // peek returns a child without keeping it, so that a long read holds few nodes. One
 // that cannot be read, as on the event loop if it is not in memory, is an empty leaf.
-func (c *collection) peek(it *item) *node {
+func (c *Collection) peek(it *item) *node {
 	if it.child != nil {
 		return it.child
 	}
-	c.x.rowKey = binary.AppendUvarint(c.id.appendKey(c.x.rowKey[:0], c.hash, orderPart), it.number)
-	value, _ := c.x.get(c.x.rowKey)
+	c.x.rowKey = binary.AppendUvarint(c.ID.appendKey(c.x.rowKey[:0], c.Hash, orderPart), it.number)
+	value, _ := c.x.GetRow(c.x.rowKey)
 	return c.decodeNode(value)
 }
 
-func (c *collection) child(it *item) *node {
+func (c *Collection) child(it *item) *node {
 	if it.child == nil {
 		it.child = c.peek(it)
 		c.keep(it.child)
@@ -153,10 +153,10 @@ func (c *collection) child(it *item) *node {
 }
 
 // keep accounts for a node that stays in memory.
-func (c *collection) keep(n *node) { c.x.held, c.loaded = c.x.held+n.memory(), c.loaded+n.memory() }
+func (c *Collection) keep(n *node) { c.x.Held, c.loaded = c.x.Held+n.memory(), c.loaded+n.memory() }
 
-// ordered counts the items. If there are any, top is set afterwards.
-func (c *collection) ordered() int {
+// Ordered counts the items. If there are any, top is set afterwards.
+func (c *Collection) Ordered() int {
 	if c.top == nil {
 		if len(c.root) == 0 {
 			return 0
@@ -168,20 +168,20 @@ func (c *collection) ordered() int {
 	return c.top.count()
 }
 
-// rank counts the items that come before a point. Before must hold for the first
+// Rank counts the items that come before a point. Before must hold for the first
 // items, and for no others.
-func (c *collection) rank(before func(item []byte) bool) int {
-	rank, _ := c.seek(before)
+func (c *Collection) Rank(before func(item []byte) bool) int {
+	rank, _ := c.Seek(before)
 	return rank
 }
 
-// seek is rank, and also returns the last of those items, or nil.
-func (c *collection) seek(before func(item []byte) bool) (rank int, last []byte) {
-	c.x.work += int(codec.Flag(c.browsing)) // any other search leads to a change, which counts
-	if c.browsing && c.loaded > browsedBytes {
-		c.x.held, c.loaded, c.top = c.x.held-c.loaded, 0, nil
+// Seek is Rank, and also returns the last of those items, or nil.
+func (c *Collection) Seek(before func(item []byte) bool) (rank int, last []byte) {
+	c.x.Work += int(codec.Flag(c.Browsing)) // any other search leads to a change, which counts
+	if c.Browsing && c.loaded > browsedBytes {
+		c.x.Held, c.loaded, c.top = c.x.Held-c.loaded, 0, nil
 	}
-	if c.top == nil && c.ordered() == 0 {
+	if c.top == nil && c.Ordered() == 0 {
 		return 0, nil
 	}
 	for n := c.top; ; {
@@ -198,16 +198,16 @@ func (c *collection) seek(before func(item []byte) bool) (rank int, last []byte)
 	}
 }
 
-// each visits the items from one rank up to another, or the same ones from the last
+// Each visits the items from one rank up to another, or the same ones from the last
 // to the first, until visit returns false. It may keep them, and must not write.
-func (c *collection) each(lo, hi int, backward bool, visit func(item []byte) bool) {
-	if lo < hi && c.ordered() > 0 {
+func (c *Collection) Each(lo, hi int, backward bool, visit func(item []byte) bool) {
+	if lo < hi && c.Ordered() > 0 {
 		c.eachUnder(c.top, lo, hi, backward, false, visit)
 	}
 }
 
 // eachUnder with keep holds on to the nodes that it loads.
-func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit func([]byte) bool) bool {
+func (c *Collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit func([]byte) bool) bool {
 	total, passed := n.count(), 0
 	for i := range n.items {
 		it, start := &n.items[i], passed
@@ -222,7 +222,7 @@ func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit f
 			if !visit(it.data) {
 				return false
 			}
-		case c.x.exceeded() != nil:
+		case c.x.Exceeded() != nil:
 			return false
 		default:
 			if keep {
@@ -239,42 +239,42 @@ func (c *collection) eachUnder(n *node, lo, hi int, backward, keep bool, visit f
 	return true
 }
 
-// slice returns what each would visit. If they are few it keeps their nodes, since a cut often follows.
-func (c *collection) slice(lo, hi int, backward bool) (items Args) {
-	if lo >= hi || c.ordered() == 0 {
+// Slice returns what Each would visit. If they are few it keeps their nodes, since a cut often follows.
+func (c *Collection) Slice(lo, hi int, backward bool) (items [][]byte) {
+	if lo >= hi || c.Ordered() == 0 {
 		return nil
 	}
 	size := 0
-	c.eachUnder(c.top, lo, hi, backward, hi-lo <= eagerRows, func(item []byte) bool {
+	c.eachUnder(c.top, lo, hi, backward, hi-lo <= EagerRows, func(item []byte) bool {
 		items, size = append(items, item), size+len(item)
-		c.x.work, c.x.held = c.x.work+1, c.x.held+sliceBytes+len(item)
-		return c.x.holding(size) == nil
+		c.x.Work, c.x.Held = c.x.Work+1, c.x.Held+SliceBytes+len(item)
+		return c.x.Holding(size) == nil
 	})
 	return items
 }
 
-// at returns the item at a rank that exists.
-func (c *collection) at(rank int) (found []byte) {
-	found = make([]byte, scoreLen) // if the request is given up
-	c.each(rank, rank+1, false, func(item []byte) bool { found = item; return false })
+// At returns the item at a rank that exists.
+func (c *Collection) At(rank int) (found []byte) {
+	found = make([]byte, ScoreLen) // if the request is given up
+	c.Each(rank, rank+1, false, func(item []byte) bool { found = item; return false })
 	return found
 }
 
-// insert puts an item before the one at a rank, or at the end. It keeps the item until commit.
-func (c *collection) insert(rank int, data []byte) {
-	total := c.ordered()
+// Insert puts an item before the one at a rank, or at the end. It keeps the item until commit.
+func (c *Collection) Insert(rank int, data []byte) {
+	total := c.Ordered()
 	if c.top == nil {
 		c.top = &node{}
 	}
-	c.x.work, c.x.held = c.x.work+1, c.x.held+2*itemBytes // nodes may be half empty
-	byArrival := c.family == listKind || c.family == streamKind
+	c.x.Work, c.x.Held = c.x.Work+1, c.x.Held+2*itemBytes // nodes may be half empty
+	byArrival := c.Family == ListKind || c.Family == StreamKind
 	c.prepending, c.appending = byArrival && rank == 0, byArrival && rank >= total
 	c.insertUnder(c.top, rank, data)
 	c.mendRoot()
 	c.prepending, c.appending = false, false
 }
 
-func (c *collection) insertUnder(n *node, rank int, data []byte) {
+func (c *Collection) insertUnder(n *node, rank int, data []byte) {
 	if n.dirty = true; n.height == 0 {
 		n.items = slices.Insert(n.items, min(rank, len(n.items)), item{data: data, count: 1})
 		return
@@ -287,14 +287,14 @@ func (c *collection) insertUnder(n *node, rank int, data []byte) {
 	c.split(n, i)
 }
 
-// overwrite replaces an item that seek has found. It keeps the new one until commit.
-func (c *collection) overwrite(rank int, data []byte) {
-	c.x.work++
+// Overwrite replaces an item that Seek has found. It keeps the new one until commit.
+func (c *Collection) Overwrite(rank int, data []byte) {
+	c.x.Work++
 	c.overwriteUnder(c.top, rank, data)
 	c.mendRoot()
 }
 
-func (c *collection) overwriteUnder(n *node, rank int, data []byte) {
+func (c *Collection) overwriteUnder(n *node, rank int, data []byte) {
 	n.dirty = true
 	for i := range n.items {
 		switch it := &n.items[i]; {
@@ -311,27 +311,27 @@ func (c *collection) overwriteUnder(n *node, rank int, data []byte) {
 	}
 }
 
-// cut removes the items from one rank up to another.
-func (c *collection) cut(lo, hi int) {
-	if lo < hi && c.ordered() > 0 {
-		c.x.work++
+// Cut removes the items from one rank up to another.
+func (c *Collection) Cut(lo, hi int) {
+	if lo < hi && c.Ordered() > 0 {
+		c.x.Work++
 		c.cutUnder(c.top, lo, hi, nil)
 		c.mendRoot()
 	}
 }
 
 // cutUnder with a bundle moves whole children there, and deletes the scores of the other items that it cuts.
-func (c *collection) cutUnder(n *node, lo, hi int, bundle *node) {
+func (c *Collection) cutUnder(n *node, lo, hi int, bundle *node) {
 	if n.dirty = true; n.height == 0 {
 		lo, hi = min(max(lo, 0), len(n.items)), min(hi, len(n.items))
 		for i := lo; i < hi && bundle != nil && c.rows[scorePart] > 0; i++ {
-			c.deleteRow(scorePart, n.items[i].data[scoreLen:], scoreLen)
+			c.deleteRow(scorePart, n.items[i].data[ScoreLen:], ScoreLen)
 		}
 		n.items = slices.Delete(n.items, lo, hi)
 		return
 	}
 	first := -1
-	for i, start := 0, 0; i < len(n.items) && start < hi && c.x.exceeded() == nil; i++ {
+	for i, start := 0, 0; i < len(n.items) && start < hi && c.x.Exceeded() == nil; i++ {
 		it := &n.items[i]
 		end := start + it.count
 		if end > lo {
@@ -355,18 +355,18 @@ func (c *collection) cutUnder(n *node, lo, hi int, bundle *node) {
 }
 
 // summarize brings what a parent knows of a changed child up to date.
-func (c *collection) summarize(it *item) {
+func (c *Collection) summarize(it *item) {
 	it.from, it.to = 0, 0
-	switch it.count, it.child.dirty = it.child.count(), true; c.family {
-	case listKind:
-	case streamKind:
+	switch it.count, it.child.dirty = it.child.count(), true; c.Family {
+	case ListKind:
+	case StreamKind:
 		it.data = withoutValue(it.child.items[0].data)
 	default:
 		it.data = it.child.items[0].data
 	}
 }
 
-func (c *collection) newChild(n *node) item {
+func (c *Collection) newChild(n *node) item {
 	c.lastNode++
 	it := item{number: c.lastNode, child: n}
 	c.summarize(&it)
@@ -374,7 +374,7 @@ func (c *collection) newChild(n *node) item {
 }
 
 // split divides a changed child until its pieces fit. At the end of a list or stream, where the next item will come too, it leaves a full node behind.
-func (c *collection) split(n *node, i int) {
+func (c *Collection) split(n *node, i int) {
 	for child := n.items[i].child; child.overfull(); {
 		half := len(child.items) / 2
 		if fewest := 1 + min(child.height, 1); c.prepending {
@@ -390,11 +390,11 @@ func (c *collection) split(n *node, i int) {
 }
 
 // join merges a child that has become small with a neighbour that has room.
-func (c *collection) join(n *node, i int) {
+func (c *Collection) join(n *node, i int) {
 	if i < 0 || i >= len(n.items) {
 		return
 	}
-	if small := n.items[i].child; small == nil || !small.dirty || small.size() > nodeBytes/4 {
+	if small := n.items[i].child; small == nil || !small.dirty || small.size() > NodeBytes/4 {
 		return
 	}
 	for _, at := range []int{i - 1, i} {
@@ -402,7 +402,7 @@ func (c *collection) join(n *node, i int) {
 			continue
 		}
 		left, right := c.child(&n.items[at]), c.child(&n.items[at+1])
-		if left.size()+right.size() <= nodeBytes {
+		if left.size()+right.size() <= NodeBytes {
 			left.items, left.decoded = append(left.items, right.items...), nil
 			c.summarize(&n.items[at])
 			c.freeNode(&n.items[at+1])
@@ -413,8 +413,8 @@ func (c *collection) join(n *node, i int) {
 }
 
 // mendRoot makes the tree as much taller or shorter as a change needs.
-func (c *collection) mendRoot() {
-	c.changed = true
+func (c *Collection) mendRoot() {
+	c.Changed = true
 	for c.top.overfull() {
 		c.top = &node{height: c.top.height + 1, items: []item{c.newChild(c.top)}, dirty: true}
 		c.split(c.top, 0)
@@ -429,8 +429,8 @@ func (c *collection) mendRoot() {
 	}
 }
 
-func (c *collection) freeNode(it *item) {
-	c.x.held = max(c.x.held-it.child.memory(), 0)
+func (c *Collection) freeNode(it *item) {
+	c.x.Held = max(c.x.Held-it.child.memory(), 0)
 	if stored := it.child.stored; stored > 0 {
 		key := binary.AppendUvarint(c.newRow(orderPart, binary.MaxVarintLen32), it.number)
 		c.x.delete(key, len(key)+stored)
@@ -441,7 +441,7 @@ func (c *collection) freeNode(it *item) {
 }
 
 // flushOrder stores the changed nodes, and encodes the root.
-func (c *collection) flushOrder() {
+func (c *Collection) flushOrder() {
 	if c.detached.child != nil {
 		c.flushChildren(&node{items: []item{c.detached}})
 	}
@@ -455,7 +455,7 @@ func (c *collection) flushOrder() {
 	}
 }
 
-func (c *collection) flushChildren(n *node) {
+func (c *Collection) flushChildren(n *node) {
 	n.dirty = false
 	for i := range n.items {
 		child := n.items[i].child
@@ -475,8 +475,29 @@ func (c *collection) flushChildren(n *node) {
 }
 
 // resizeRow accounts for a node's row having some bytes now, of which some are members.
-func (c *collection) resizeRow(n *node, stored, members int) {
-	c.bytes += stored - n.stored
+func (c *Collection) resizeRow(n *node, stored, members int) {
+	c.Bytes += stored - n.stored
 	c.overhead += (stored - members) - (n.stored - n.members)
 	n.stored, n.members = stored, members
 }
+
+// EndNodes visits the rows on the way from the root to the first leaf, and then to the last. Visit returns false to leave one of those ways.
+func (x *Access) EndNodes(hash uint64, s *Shape, visit func(row, value []byte) bool) {
+	c := Collection{x: x}
+	for side := range 2 {
+		for n := c.decodeNode(s.root); n.height > 0 && len(n.items) > 0; {
+			row := binary.AppendUvarint(s.ID.appendKey(nil, hash, orderPart), n.items[side*(len(n.items)-1)].number)
+			value, ok := x.GetRow(row)
+			if !ok || !visit(row, value) {
+				break
+			}
+			n = c.decodeNode(value)
+		}
+	}
+}
+
+// NodeRows counts the order's nodes but for the root, which has no row of its own.
+func (s *Shape) NodeRows() int { return s.rows[orderPart] }
+
+// RootBytes is the size of the order's root, as it is stored.
+func (s *Shape) RootBytes() int { return len(s.root) }

@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 // nodePool lends out the memory of decoded nodes, which is many times their rows' bytes. A command
 // gives all that it has borrowed back when it ends, so no collection may outlast its command.

@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 import (
 	"bytes"
@@ -15,24 +15,25 @@ import (
 // dueAtOnce is the due of a collection that has detached nodes, by which the sweep finds it.
 const dueAtOnce cluster.Millis = 1
 
-func (s *shape) hasDetached() bool { return s.detached.count > 0 }
+// HasDetached reports whether the collection still stores members that were removed as a range.
+func (s *Shape) HasDetached() bool { return s.detached.count > 0 }
 
 // detach removes the members from one rank up to another, at a cost that does not grow with them.
-func (c *collection) detach(lo, hi int) {
+func (c *Collection) detach(lo, hi int) {
 	bundle := &node{height: 1} // of which only matters that it is no leaf
 	c.cutUnder(c.top, lo, hi, bundle)
 	if c.mendRoot(); len(bundle.items) == 0 {
 		return
 	}
-	if c.hasDetached() {
+	if c.HasDetached() {
 		bundle.items = append(bundle.items, c.detached)
 	}
 	c.detached = c.newChild(bundle)
 }
 
 // holds reports whether the order has an item. It keeps no leaf, since one request may ask for many.
-func (c *collection) holds(data []byte) bool {
-	if c.ordered() == 0 {
+func (c *Collection) holds(data []byte) bool {
+	if c.Ordered() == 0 {
 		return false
 	}
 	for n := c.top; ; {
@@ -49,33 +50,33 @@ func (c *collection) holds(data []byte) bool {
 }
 
 // removeDetached deletes some of a key's detached rows, at least one, and reports whether that was all.
-func (s *sweeper) removeDetached(c *collection) (done bool) {
-	if !c.hasDetached() {
+func (s *sweeper) removeDetached(c *Collection) (done bool) {
+	if !c.HasDetached() {
 		return true
 	}
 	s.removeUnder(c, &c.detached)
 	// Each range hangs under the next, so the way to the first leaf would grow ever longer.
-	for c.hasDetached() && c.detached.child != nil && c.detached.child.height > 0 && len(c.detached.child.items) == 1 {
+	for c.HasDetached() && c.detached.child != nil && c.detached.child.height > 0 && len(c.detached.child.items) == 1 {
 		only := c.detached.child.items[0]
 		c.freeNode(&c.detached)
 		c.detached = only
 	}
-	c.changed = true
-	return !c.hasDetached()
+	c.Changed = true
+	return !c.HasDetached()
 }
 
-func (s *sweeper) removeUnder(c *collection, it *item) {
+func (s *sweeper) removeUnder(c *Collection, it *item) {
 	n := c.child(it)
 	for more := true; more && len(n.items) > 0; more = s.room() > 0 && s.members > 0 {
 		if first := &n.items[0]; n.height > 0 {
 			if s.removeUnder(c, first); first.count > 0 {
 				break
 			}
-		} else if c.family == sortedSetKind {
-			name := first.data[scoreLen:]
+		} else if c.Family == SortedSetKind {
+			name := first.data[ScoreLen:]
 			// The member may have been added again since, and even removed again.
 			if _, stored, live := c.lookUpScore(name); stored && !live {
-				c.deleteRow(scorePart, name, scoreLen)
+				c.deleteRow(scorePart, name, ScoreLen)
 			}
 			s.members--
 		}

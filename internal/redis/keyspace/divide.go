@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 import (
 	"bytes"
@@ -16,10 +16,9 @@ import (
 // dividedBytes is about what one step looks at. A row counts as dividedRowBytes more, and a copy as copiedRowBytes.
 const dividedBytes, dividedRowBytes, copiedRowBytes = 512 << 10, 128, 1 << 10
 
-// Divide implements eval.Evaluator.
-func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
-	v := divider{x: e.begin(c), Division: d}
-	defer survive(v.x, &c.Err)
+// Divide is eval.Evaluator's. The upper half inherits the shard's own rows with some names: see ShardRow.
+func (x *Access) Divide(d *eval.Division, step eval.DivisionStep, inherited ...[]byte) {
+	v := divider{x: x, Division: d}
 	for _, key := range step.Changed {
 		if bytes.Compare(key, d.From) >= 0 || (!v.upper(key) && !v.namesUpper(key)) {
 			continue
@@ -27,30 +26,29 @@ func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionSte
 		if old, ok := step.Before.Get(key); ok && v.upper(key) {
 			v.count(key, old, -1)
 		}
-		if value, ok := c.Tx.Get(key); ok {
+		if value, ok := x.Tx.Get(key); ok {
 			v.take(key, value)
 		}
 	}
 	v.goOn()
 	for _, row := range v.copies {
-		h := parseHead(row.Key)
-		if h.hash = rowHash(d.Middle); v.x.read(&h) == nil && h.size == 0 {
-			h.record, _ = decodeRecord(row.Value)
-			if v.x.putHead(&h); h.expiry == 0 {
+		h := ParseHead(row.Key)
+		if h.Hash = RowHash(d.Middle); v.x.ReadHead(&h) == nil && h.Size == 0 {
+			h.Record, _ = DecodeRecord(row.Value)
+			if v.x.PutHead(&h); h.Expiry == 0 {
 				v.x.NextExpiry = cluster.Earliest(v.x.NextExpiry, v.x.Now)
 			}
 		}
 	}
 	if step.Last {
-		marks{v.x}.bequeath(rowHash(d.Middle), pactName, leasesName, refilledName, horizonName)
+		x.bequeath(RowHash(d.Middle), inherited)
 		v.divideCounts()
 	}
-	v.x.Call = nil
 }
 
 // divider is one step of a division.
 type divider struct {
-	x *request
+	x *Access
 	*eval.Division
 	copies []rows.Change
 }
@@ -59,17 +57,17 @@ func (v *divider) upper(key []byte) bool { return bytes.Compare(key, v.Middle) >
 
 // namesUpper reports whether a row lies at the shard's first hash, and stands for some in the upper half.
 func (v *divider) namesUpper(key []byte) bool {
-	if len(key) < nameOffset || !bytes.HasPrefix(key, v.x.Span.Lo) {
+	if len(key) < NameOffset || !bytes.HasPrefix(key, v.x.Span.Lo) {
 		return false
 	}
 	var named []byte
-	switch h := parseHead(key); {
+	switch h := ParseHead(key); {
 	case h.isArming():
 		return true
-	case h.class == garbageRows && len(h.name) == queuedNameLen:
-		named = cluster.AppendRowPrefix(nil, binary.BigEndian.Uint64(h.name[idLen:]))
-	case h.class == stagedRows && len(h.name) > alarmKeyOffset && h.name[0] == ofAlarm:
-		named = h.name[alarmKeyOffset:]
+	case h.Class == GarbageRows && len(h.Name) == queuedNameLen:
+		named = cluster.AppendRowPrefix(nil, binary.BigEndian.Uint64(h.Name[IDLen:]))
+	case h.Class == StagedRows && len(h.Name) > AlarmKeyOffset && h.Name[0] == OfAlarm:
+		named = h.Name[AlarmKeyOffset:]
 	}
 	return v.upper(named) && v.x.Span.Contains(named)
 }
@@ -78,7 +76,7 @@ func (v *divider) namesUpper(key []byte) bool {
 func (v *divider) goOn() {
 	span, next := rows.Span{Lo: v.From, Hi: v.x.Span.Hi}, v.x.Span.Hi
 	if !v.upper(v.From) {
-		span.Hi, next = appendRowKey(nil, rowHash(v.x.Span.Lo), memberRows, nil), v.Middle
+		span.Hi, next = AppendRowKey(nil, RowHash(v.x.Span.Lo), MemberRows, nil), v.Middle
 	}
 	work := 0
 	v.x.Tx.ScanAll(span, func(key, value []byte) bool {
@@ -104,9 +102,9 @@ func (v *divider) take(key, value []byte) {
 
 func (v *divider) count(key, value []byte, sign int64) {
 	v.Bytes += sign * int64(len(key)+len(value))
-	if h := parseHead(key); h.class == keyRows {
-		if rec, ok := decodeRecord(value); ok && rec.kind != absent {
-			v.Keys[h.db] += sign
+	if h := ParseHead(key); h.Class == KeyRows {
+		if rec, ok := DecodeRecord(value); ok && rec.Kind != Absent {
+			v.Keys[h.DB] += sign
 		}
 	}
 }
@@ -126,4 +124,15 @@ func (v *divider) divideCounts() {
 	v.Bytes += x.AddedBytes // no later step counts what this one has written there
 	x.Span = whole
 	move(-1)
+}
+
+// bequeath copies some of the shard's own rows to the first hash of its upper half.
+func (x *Access) bequeath(first uint64, names [][]byte) {
+	for _, name := range names {
+		own, heir := Head{Hash: RowHash(x.Span.Lo), Name: name}, Head{Hash: first, Name: name}
+		if x.ReadHead(&own) == nil && own.Exists() && x.ReadHead(&heir) == nil {
+			heir.Record = own.Record
+			x.PutHead(&heir)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 import (
 	"testing"
@@ -8,11 +8,11 @@ import (
 
 // The next write of the key would drop them.
 func TestAHeadRowWithBytesAfterItsPayloadIsRefused(t *testing.T) {
-	value := codec.AppendBytes(codec.AppendUints(nil, uint64(stringKind), 7, 0), []byte("value"))
-	if rec, ok := decodeRecord(value); !ok || string(rec.payload) != "value" {
+	value := codec.AppendBytes(codec.AppendUints(nil, uint64(StringKind), 7, 0), []byte("value"))
+	if rec, ok := DecodeRecord(value); !ok || string(rec.Payload) != "value" {
 		t.Errorf("a plain row reads as %+v, %v", rec, ok)
 	}
-	if _, ok := decodeRecord(append(value, 0)); ok {
+	if _, ok := DecodeRecord(append(value, 0)); ok {
 		t.Error("a byte was ignored")
 	}
 }

@@ -1,13 +1,11 @@
-package command
+package keyspace
 
 import "github.com/spotkv/spotkv/internal/base/eval"
 
-// Recount implements eval.Evaluator.
-func (e *Evaluator) Recount(c *eval.Call) {
-	x := e.begin(c)
-	defer survive(x, &c.Err)
+// Recount is eval.Evaluator's.
+func (x *Access) Recount() {
 	found := divider{x: x, Division: &eval.Division{}}
-	c.Tx.Scan(c.Span, func(key, value []byte) bool {
+	x.Tx.Scan(x.Span, func(key, value []byte) bool {
 		found.count(key, value, 1)
 		return true
 	})
@@ -20,5 +18,4 @@ func (e *Evaluator) Recount(c *eval.Call) {
 			keyCounts{x}.change(db, wrongBy)
 		}
 	}
-	x.Call = nil
 }

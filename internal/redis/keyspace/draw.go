@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 import (
 	"math/bits"
@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// windowItems is how many items a window has at first, if they are evenly spread.
-	windowItems = 8
+	// WindowItems is how many items a window has at first, if they are evenly spread.
+	WindowItems = 8
 	// leastPool is the fewest items to draw from. With fewer, an item's chance would
 	// depend much on how many share its window.
 	leastPool = 16
@@ -16,35 +16,35 @@ const (
 	mostWindows = 16
 )
 
-// population is items that can be read by position. Their number is known, but not
+// Population is items that can be read by position. Their number is known, but not
 // where they lie: positions are hashes, yet one who scans and deletes leaves any spread.
-type population struct {
-	size      int
-	positions uint64
-	// perWindow is the first windows' share of the items. It is one only if each position has one.
-	perWindow int
-	// read calls offer for each item from one position up to another.
-	read func(from, to uint64, offer offerFunc) error
+type Population struct {
+	Size      int
+	Positions uint64
+	// PerWindow is the first windows' share of the items. It is one only if each position has one.
+	PerWindow int
+	// Read calls offer for each item from one position up to another.
+	Read func(from, to uint64, offer OfferFunc) error
 	// lacking, unless it is nil, reports whether some items were not at hand, so that the draw is to be repeated with them.
 	lacking func() bool
 }
 
-// An offerFunc returns where to put an item, over what is there, or nil to pass it by.
-type offerFunc func() *member
+// An OfferFunc returns where to put an item, over what is there, or nil to pass it by.
+type OfferFunc func() *Member
 
-// draw returns distinct items in random order: as many as wanted, or all that there are.
+// Draw returns distinct items in random order: as many as wanted, or all that there are.
 //
 // It divides the positions into equal windows, and reads some in random order. So
 // each item is as likely to be read as any other, and the draw is from those. It stops
 // once they are enough, and at least three quarters of those windows' share of the
 // population. If they are fewer, the rest must be crowded elsewhere, and it reads on.
-func (p population) draw(random *rand.Rand, want int) (picks []member, err error) {
+func (p Population) Draw(random *rand.Rand, want int) (picks []Member, err error) {
 	pool, seen := want, 0
-	if p.perWindow > 1 {
-		pool = min(max(2*want, leastPool), p.size)
+	if p.PerWindow > 1 {
+		pool = min(max(2*want, leastPool), p.Size)
 	}
-	picks = make([]member, want)
-	offer := func() *member {
+	picks = make([]Member, want)
+	offer := func() *Member {
 		at := seen
 		if seen++; at >= want {
 			at = random.IntN(seen)
@@ -56,17 +56,17 @@ func (p population) draw(random *rand.Rand, want int) (picks []member, err error
 	}
 	// Which windows are read must not depend on what is found in them, or a repeat would lack others.
 	ordering := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
-	for per, done := p.perWindow, false; !done; per *= mostWindows {
-		windows := max(p.size/per, 1)
-		order := shuffle{size: windows, random: ordering}
+	for per, done := p.PerWindow, false; !done; per *= mostWindows {
+		windows := max(p.Size/per, 1)
+		order := Shuffle{Size: windows, Random: ordering}
 		seen = 0
 		lackedAt := 0
 		for read := 1; !done && read <= mostWindows+2*pool/per; read++ {
-			w := order.next()
-			if err := p.read(p.start(w, windows), p.start(w+1, windows), offer); err != nil {
+			w := order.Next()
+			if err := p.Read(p.start(w, windows), p.start(w+1, windows), offer); err != nil {
 				return nil, err
 			}
-			done = read == windows || (seen >= pool && 4*seen*windows >= 3*read*p.size)
+			done = read == windows || (seen >= pool && 4*seen*windows >= 3*read*p.Size)
 			if lackedAt == 0 && p.lacking != nil && p.lacking() {
 				lackedAt = read
 			}
@@ -81,21 +81,22 @@ func (p population) draw(random *rand.Rand, want int) (picks []member, err error
 }
 
 // start returns the first position of one of so many windows.
-func (p population) start(window, windows int) uint64 {
-	hi, lo := bits.Mul64(uint64(window), p.positions)
+func (p Population) start(window, windows int) uint64 {
+	hi, lo := bits.Mul64(uint64(window), p.Positions)
 	position, _ := bits.Div64(hi, lo, uint64(windows))
 	return position
 }
 
-// shuffle gives the numbers below size in random order, in memory that grows only with those given.
-type shuffle struct {
-	size   int
-	random *rand.Rand
+// Shuffle gives the numbers below Size in random order, in memory that grows only with those given.
+type Shuffle struct {
+	Size   int
+	Random *rand.Rand
 	// moved has the places whose number is not their own.
 	moved map[int]int
 }
 
-func (s *shuffle) next() int {
+// Next returns another number, and lowers Size by one.
+func (s *Shuffle) Next() int {
 	at := func(place int) int {
 		if number, ok := s.moved[place]; ok {
 			return number
@@ -105,9 +106,9 @@ func (s *shuffle) next() int {
 	if s.moved == nil {
 		s.moved = map[int]int{}
 	}
-	place := s.random.IntN(s.size)
+	place := s.Random.IntN(s.Size)
 	number := at(place)
-	s.size--
-	s.moved[place] = at(s.size)
+	s.Size--
+	s.moved[place] = at(s.Size)
 	return number
 }

@@ -1,4 +1,4 @@
-package command
+package keyspace
 
 import (
 	"bytes"
@@ -9,22 +9,22 @@ import (
 // lapsedBytes is about how much of expired fields' names a scan holds at a time.
 const lapsedBytes = 64 << 10
 
-// scanPastLapsed is scanBetween for a hash whose values and expiries both have rows, which are in the same order. It reads them
+// scanPastLapsed is ScanBetween for a hash whose values and expiries both have rows, which are in the same order. It reads them
 // side by side, so an expired field needs no lookup, and its rows count as deleted ones do.
-func (c *collection) scanPastLapsed(from, end uint64, visit visitor) {
+func (c *Collection) scanPastLapsed(from, end uint64, visit Visitor) {
 	var names []byte
-	left, passed := c.len(), 0
+	left, passed := c.Len(), 0
 	pass := func() {
 		if passed++; passed%deletionsPerWork != 0 {
-			c.x.work--
+			c.x.Work--
 		}
 	}
-	for from < end && left > 0 && c.err() == nil {
+	for from < end && left > 0 && c.Err() == nil {
 		to, last := end, uint32(0)
 		c.scanRows(scorePart, from, end, func(position uint32, name, at []byte) bool {
 			if len(names) >= lapsedBytes && position != last {
 				to = uint64(position)
-			} else if last = position; scoreOf(at) <= score(lapsedUntil(c.x)) {
+			} else if last = position; ScoreOf(at) <= Score(c.x.LapsedUntil()) {
 				names = codec.AppendBytes(names, name)
 				pass()
 			}

@@ -1,0 +1,60 @@
+package command
+
+import (
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
+)
+
+// This file has what a shard's leader does to rows without a command. Package keyspace does
+// the work, and leaves to a housekeeper the rows that belong to tokens and to events.
+
+// FindGarbage implements eval.Evaluator.
+func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) eval.Findings {
+	x := e.begin(c)
+	defer survive(x, &c.Err)
+	if s.Alarms != 0 {
+		return findAlarmed(x, s, limit)
+	}
+	return x.FindGarbage(housekeeper{x}, s, limit)
+}
+
+// RemoveGarbage implements eval.Evaluator.
+func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
+	x := e.begin(c)
+	defer survive(x, &c.Err)
+	return x.RemoveGarbage(housekeeper{x}, all, limit)
+}
+
+// Divide implements eval.Evaluator.
+func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
+	x := e.begin(c)
+	defer survive(x, &c.Err)
+	x.Divide(d, step, pactName, leasesName, refilledName, horizonName)
+	x.Call = nil
+}
+
+// Recount implements eval.Evaluator.
+func (e *Evaluator) Recount(c *eval.Call) {
+	x := e.begin(c)
+	defer survive(x, &c.Err)
+	x.Recount()
+	x.Call = nil
+}
+
+// housekeeper implements keyspace.Housekeeper.
+type housekeeper struct{ x *request }
+
+func (k housekeeper) Spares(h keyspace.Head) bool { return spared(k.x, &h) }
+
+func (k housekeeper) Reached(h keyspace.Head) {
+	if tokenBirth(&h) != 0 {
+		moveHorizon(k.x)
+	}
+}
+
+func (k housekeeper) Swept(g eval.Garbage, done bool) {
+	if done && g.Alarm != nil {
+		resetAlarm(k.x, &g)
+	}
+	events(k).swept()
+}

@@ -1,0 +1,37 @@
+# Splitting package command
+
+`internal/redis/command` had 17,000 lines, and under half of them were Redis commands. Any file could reach into a tree's nodes, or write a member's row past the counts.
+The feed of changes and new families of commands both have to change this code, so it was split first. Each step was a pure move.
+
+## keyspace
+
+It has the row layout: heads, collections, trees, counts, a request's limits, the sweep and dividing. That is 3,400 lines, which name no command.
+`command.request` embeds `keyspace.Access` by value, so a command still writes `x.Load(key)`, and no pointer was added to the hot path.
+Nodes, a collection's parts, and the functions that put and delete rows are private now.
+
+A small program on `go/types` listed every reference across a proposed border, in both directions, and then did the renaming. The references that pointed up decided the seams:
+
+| What the rows' code reached for | Seam | Not chosen |
+|---|---|---|
+| Keyspace events, in `settle` | `Observer.KeyChanged`, the one call for each changed key | A list of changes that the caller drains. An event sets an alarm at once, so rows would be written in another order |
+| A transaction's locks and limits | `CrossShard`, a plain struct that `command.sharing` embeds | An interface. `Exceeded` reads it in every loop |
+| The copy of other shards' rows | `Image`, an interface of seven methods | Moving the image down. It holds a script's stand-ins, its `TIME` and its random seed |
+| The horizon of tokens, alarms and arming, in the sweep | `Housekeeper`, with four methods | Moving alarms down. They know kinds of events, and the bells of pub/sub |
+| The names of rows that a child inherits | Arguments of `Divide` | |
+| The reply's length, for limits and for undo | The buffer, `Out`, lies in `Access` | A callback in every check of the limits |
+
+The callbacks take a `Head` by value. A pointer that passes through an interface escapes, and would put the head of every `GET` on the heap.
+
+There are two types `DB`. `command.DB` has the method `In`, which builds a command, so it cannot be an alias of a type that knows none.
+
+### For the feed
+
+- `isObserved` says whether the observer is called. It is `Notify != 0` today, and a follower's commands clear `Notify`.
+- The observer sees a transaction's changes when its commands run. The commit, `_apply`, copies rows past it. Events get there as staged rows that are never stored.
+- `Undo` restores `eval.Effects` and the rows, so notes that are kept in either are taken back with a failed command.
+- Lists and streams call `Insert`, `Overwrite` and `Cut` themselves, and streams write `Inline`. Their edits cannot all be told from inside `keyspace`.
+
+### Checks
+
+- The trace hashes of seeds 1 to 100 are the same before and after.
+- Each of the package's 152 benchmarks allocates as often as before. An open stream takes 16 bytes more, since it now holds its request.
