@@ -20,3 +20,8 @@ No limit has changed. A failed request or a panic still fails the test on any se
 The two limits on false verdicts are [an open bug](../bugs/false-verdicts-in-a-burst.md), and must hold on three. That of `burst` had to hold on one.
 
 This is looser where a limit is missed on three seeds of eight or fewer: such a miss is now logged, and before it failed the test if it fell on seed 1 or 2. A sweep shows it: `go run ./cmd/detsim -storm all -seeds 8`.
+
+## Stories of recoveries
+
+`TestARecoveryFindsAChildInItsParentsOldCopy` failed in 3 of 12 deals of the delays, only because one of its four seeds let the survivor apply the split after all.
+Four seeds must still reach the hazard, now of at most eight, and every seed that is played is judged.

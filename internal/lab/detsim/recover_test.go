@@ -31,13 +31,18 @@ func playOnEachSeed(t *testing.T, hazard string, story func(w *world)) {
 		w.checkHistory()
 		return nil
 	}
-	for seed := range uint64(4) {
+	// A seed that misses the hazard is judged too, but another takes its place.
+	const wanted, mostSeeds = 4, 8
+	reached := 0
+	for seed := uint64(0); seed < mostSeeds && reached < wanted; seed++ {
 		w := newWorld(seed, traced())
 		if f := play(w); f != nil {
-			t.Errorf("seed %d: %s\n%s", seed, f.Check, f.Detail)
-		} else if w.reached[hazard] == 0 {
-			t.Errorf("seed %d never reached %q", seed, hazard)
+			t.Fatalf("seed %d: %s\n%s", seed, f.Check, f.Detail)
 		}
+		reached += min(w.reached[hazard], 1)
+	}
+	if reached < wanted {
+		t.Errorf("only %d of %d seeds reached %q", reached, mostSeeds, hazard)
 	}
 }
 

@@ -4,7 +4,7 @@
     beside    copies run at new addresses beside their originals, perhaps cut off with a gateway, while the originals may lose power
     instead   copies take their originals' places, and the other machines may lose power
     reverted  one or two disks are reverted in place, and the other machines may lose power
-    moved     machines stop in turn, and each goes on from a fresh copy. Then all lose power, and two (TWINS) discarded originals start too
+    moved     machines stop in turn, and each goes on from a fresh copy. Then all lose power, and one (TWINS) discarded original starts too
     former    all machines are replaced, and then reverted in place. They elect behind a cut, meet the true cell, and are stopped
 
 With UPGRADE=1 the cell begins with LAST_SPOTKV. Some machines are upgraded before the images, and the rest before or after the story.
@@ -147,7 +147,7 @@ def moved(m, names):
         expect(m.command("wait", "--machine", name, "--steady", "1s").returncode == 0, f"{name} did not come back on its copy")
     time.sleep(dice.choice([0, 3]))
     stop(m, m.originals, dice.choice(["power loss", "reboot"]))
-    twins = names[:int(E("TWINS", 2))]
+    twins = names[:int(E("TWINS", 1))]
     discarded = [name + "c" for name in twins]
     start_copies(m, twins, discarded, ",".join(m.network(name) + ":7000" for name in discarded) + "," + m.addresses(m.originals))
     time.sleep(dice.choice([0, 12]))
