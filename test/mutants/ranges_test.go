@@ -37,7 +37,7 @@ func TestRangeMutants(t *testing.T) {
 			edit{stream, "if err == nil && len(stamps) > 0 {", "if err == nil && key == s.key {"}},
 		"a recovery misses a split in a log": {simulated(recovery, "seed 0"),
 			edit{"ops/admin/plan.go", "r.Depth = max(r.Depth, c.Depth)", ""}},
-		"a recovery makes a child empty beside its parent's copy": {simulated(recovery, "seed 0"),
+		"a recovery makes a child empty beside its parent's copy": {simulated(recovery, "only 0 of"),
 			edit{"ops/admin/plan.go", "cmp.Or(bearer(forebears), relic(replicas))", "bearer(nil)"}},
 		"a recovery waits for an old copy that will never split": {simulated("TestARecoveryCutsAChildOutOfACopyThatItsParentDoesNotNeed", "waits for ever"),
 			edit{"ops/admin/lineage.go", "return repairs[at].Node == h.node", "return true"}},
