@@ -50,6 +50,14 @@ The cost is that a reverted cell now halts its true shards until an operator sto
 
 The lists were cut to eight, so a former self that restarted nine times passed for a later stage. They are now whole, at about 25 bytes an entry. To keep a crash loop from growing them, the mark says whether all revivals are listed, and a start on such a mark owes none.
 
+The rules for twins went too at first: a process that is outbid took requests again, and no replica put off a revival. A model tester then cloned ext4 volumes block by block, on a machine where no fact told them apart.
+That rolled back 6 and 60 keys of originals that had never stopped, which 0.9 had outlasted. So a clone that cannot be told does have a twin. Those two rules came back, and one line replaces the challenge: a leader with a twin changes its version. At first it listed a revival for that. Each history then strayed from the other, so a gateway that had gone by the clones never came back.
+Twins of two histories also keep pinging each other. Without that each side's table settled on its own machines, they lost touch, and the clones served again.
+One seed still had a leader that never met its twin, so a node now tells its planner what its own twin has.
+The place also gained the ids of LVM, loop, ZFS and btrfs volumes, and the network card. Only the loop device was tried.
+
+What is left is such clones that meet their originals while those are all off or starting, with fewer later entries than the clones' own election took. Nothing in a revival shows that, and its form is fixed by 0.9.
+
 A first planner renewed a halt while both configurations' machines answered. Twins share their ids, so that halt never ended. It now goes by repeated reports.
 
 ## The waits that stay
@@ -78,11 +86,13 @@ If three voters may restart on their marks while all else is off, they can save 
 | Delete stop records | About 400 lines fewer, and a stop is exactly a crash. But every reboot, and every restart of a container, becomes a power loss |
 | Keep the mark in a cell of five, if every voter is expected back | It was built. `five_stop_in_turn_then_zone.py` still failed, since its shards have shrunk by then, and need a record for a reboot |
 | Name a needed voter's fellow voters as its witnesses | It helps only if all its shards have the same two |
-| **Of four witnesses, ask two of a restart and all four after a reboot** | Chosen. It needs no special case for five, and deletes the one that there was |
+| Of four witnesses, ask two of a restart and all four after a reboot | It landed, and a model tester showed the price: five machines, two rebooted after `SIGUSR1` and one lost, served nothing. That had been promised |
+| **The same, but only after `SIGTERM`** | Chosen. Each signal keeps what 0.9 promised of it, and a slow shutdown of five is no longer worse than a crash |
 
-Nodes that are stopped in turn now also name those that stopped just before. The price is that a cell of five needs all five back after `SIGUSR1` and a reboot, as it does after a crash and a reboot. Four had done.
+Once half of a cell has been stopped in turn, the rest also name those. Nine machines then outlast a zone, which they did not.
 
-A stop remains worse than a crash if a cell of three loses one, or most of a node's witnesses die while it is stopped and its shards need it. `TestTermARestartWaitsIfMostOfItsWitnessesDieMeanwhile` shows the second.
+A stop remains worse than a crash in three cases, all without a reboot. Five machines got `SIGUSR1`, and two stay away. A cell of three loses one. Or most of a node's witnesses die while it is stopped, and its shards need it.
+`TestTermFourOfFiveReturnFromSIGUSR1` and `TestTermARestartWaitsIfMostOfItsWitnessesDieMeanwhile` show the first and the last.
 Witnesses that had died just *before* the stop were named too, which is the likely cause of [one shard that stayed down](bugs/shard-stays-down-after-two-histories.md). A node now probes its cell at the signal.
 
 ## A silent voter that was dropped

@@ -51,4 +51,4 @@ Keeping the mark also if some of the four had stopped before the node's own sign
 **Test.** `TestACellReturnsFromAShutdownAndAReboot`, `test/faults/stops/six_stop_then_loss.py` and `five_stop_then_zone.py`. `TestAShutdownOfFiveIsNoWorseThanACrash` failed before the undoing, and has a planted bug. A first form of the first test lost two of seven after a reboot, and failed: that takes nine, as it does after `SIGUSR1`.
 `TestOpenBugFourOfFiveWaitAfterAShutdownAndAReboot`, `TestOpenBugTheLastFiveOfALargerShutdownWaitAfterARebootAndALoss`, `clean_stop_then_loss.py`, `slow_shutdown_of_six_counts_as_a_crash.py` and `stops_in_turn_then_loss.py` are expected to fail. `TestOneVoice` plays the harmful run as "images of a graceful stop".
 
-**Since then.** Any three of five restart after any stop, and `five_stop_in_turn_then_zone.py` holds. The wait after a reboot is a term ([copies never elect](../copies-never-elect.md)).
+**Since then.** Any three of five restart after a shutdown, and `five_stop_in_turn_then_zone.py` holds. The wait after a reboot is a term ([copies never elect](../copies-never-elect.md)).

@@ -81,7 +81,7 @@ func TestGrowthMutants(t *testing.T) {
 		"a shutdown leaves no stop record in a small cell": {simulated("TestACellReturnsFromAShutdownAndAReboot", "stays down"),
 			edit{"core/node/stopwitnesses.go", "ids = s.shutdownWitnesses()", "ids = s.fellowWitnesses()"}},
 		"a shutdown of five needs four back": {simulated("TestAShutdownOfFiveIsNoWorseThanACrash", "stays down"),
-			edit{"core/node/stopwitnesses.go", "min(witnesses, fewWitnesses))", "0)"}},
+			edit{"core/node/stopwitnesses.go", "unanimous := s.roster.Self().Signalled() &&", "unanimous := false &&"}},
 		"no clocks are tied": {simulated("TestCellsWithDifferentTimesKeepEachOthersShardsInService", "was lost"),
 			edit{"core/node/atlas.go", "\t\tc.seekTies()\n", ""}},
 		"no spare copy gives way to another cell's salvage": {simulated("TestSpareCopiesGiveWayToAnotherCellsSalvage", "was lost"),

@@ -18,7 +18,7 @@ const Format7 Format = 7
 //   - relics whose totals a bad block has spoilt, and recoveries from the readable rows of a damaged replica
 //   - a listener's look back at an exchange, and the Turns of scripts, transactions and ONCE
 //   - a follower's command _stamp, and wipes that spare later stamps
-//   - the replaced machines in a node's identity
+//   - the replaced machines in a node's identity, and stop records that need every witness
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

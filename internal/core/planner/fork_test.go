@@ -96,7 +96,11 @@ func TestALeaderWhoseVotersWereFencedIsRemoved(t *testing.T) {
 		former, rebuilt := r.histories()
 		rebuilt.Shards[0].Service = service
 		r.Observe(6, rebuilt)
-		if got := cmp.Or(r.Observe(2, former), &wire.ReportAck{}); !slices.Equal(got.Removed, want) || got.Halted != nil {
+		got := cmp.Or(r.Observe(2, former), &wire.ReportAck{})
+		for i := range got.Removed {
+			got.Removed[i].History = nil
+		}
+		if !slices.Equal(got.Removed, want) || got.Halted != nil {
 			t.Errorf("at service %d, got %+v, want %v removed", service, got, want)
 		}
 	}

@@ -60,7 +60,7 @@ func (n *neighbours) denounceFormerSelves() {
 // One on the planner's own node is soon a stray.
 func (n *neighbours) disband(f formerSelf) {
 	for _, member := range f.config.Members {
-		on, stray := n.p.fleet.byID[member.Node], wire.Stray{Shard: f.shard, Replica: member.ID}
+		on, stray := n.p.fleet.byID[member.Node], wire.Stray{Shard: f.shard, Replica: member.ID, History: new(f.config.History())}
 		if on != nil && on.ID != f.leader && on.ID != n.p.self && mayDelete(n.p, stray, on) {
 			n.out = append(n.out, Letter{Cell: on.Cell, To: on.Contact(), Message: &wire.ReportAck{Removed: []wire.Stray{stray}}})
 		}

@@ -110,7 +110,7 @@ func (h *Host) Strays() []wire.Stray {
 		if r.phase == running && r.election.Leader() == 0 && h.now-r.election.LeaderlessSince() > strayAfter {
 			self := r.state.Config.Member(r.ID())
 			votes := self != nil && self.Role != cluster.Learner && r.voice.doubt&blankBit == 0
-			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.rescue.Homeless(), History: new(r.state.Config.History())})
+			strays = append(strays, wire.Stray{Shard: r.shard, Replica: r.ID(), Waits: r.voice.waitsForAbsent(), Votes: votes, Homeless: r.rescue.Homeless(), History: r.strayHistory()})
 		}
 	}
 	return strays

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -16,8 +18,13 @@ type kinship struct {
 	era, placed cluster.Era
 	// alike were last heard in the same era, and need not be told how it came about.
 	alike []cluster.ReplicaID
-	// rivalled means that it has heard from another history.
-	rivalled bool
+	// rivalled means that it has heard from another history. overtaken means that this has gone on from the
+	// replica's configuration, but from an earlier place in its log.
+	rivalled, overtaken bool
+	// passing means that it is to leave this configuration if it leads: see PassBy.
+	passing bool
+	// putOffSince is when it first put off an era, or zero.
+	putOffSince time.Duration
 }
 
 // onConfig follows the applying of one.
@@ -47,8 +54,7 @@ func (k *kinship) accepts(r *Replica, m *wire.ShardMessage) bool {
 	switch {
 	case m.Era == k.era:
 		return true
-	case m.History != nil && partedFrom(r, *m.History):
-		k.rivalled = true
+	case m.History != nil && (r.Meet(*m.History) || k.putsOff(r, m.Era)):
 		return false
 	case m.History != nil:
 		k.placed = m.Era
@@ -62,10 +68,34 @@ func (k *kinship) accepts(r *Replica, m *wire.ShardMessage) bool {
 	return false
 }
 
-// partedFrom reports whether what a replica has applied shows a history to be another than its own.
-func partedFrom(r *Replica, other cluster.History) bool {
-	own := r.state.Config.History()
-	return own.Parted(other) || other.Contradicts(own, r.Applied())
+// putsOff reports whether to ignore what looks like a later stage of the shard. If a member has a twin, it may be another history,
+// which the shard's own leader needs a moment to pass by.
+func (k *kinship) putsOff(r *Replica, era cluster.Era) bool {
+	twinned := r.state.Config.Select(func(m *cluster.Member) bool { return r.host.Roster.Get(m.Node).MayHaveTwin() })
+	if r.voice.doubt != 0 || twinned == 0 || knowsEra(r, era) {
+		return false
+	}
+	k.putOffSince = cmp.Or(k.putOffSince, r.now())
+	return r.now()-k.putOffSince < ledWithin
+}
+
+// Meet reports whether what a replica has applied shows a history to be another than its own, and remembers that.
+func (r *Replica) Meet(other cluster.History) (parted bool) {
+	own, k := r.state.Config.History(), &r.kinship
+	contradicted := other.Contradicts(own, r.Applied())
+	parted = contradicted || own.Parted(other)
+	k.rivalled, k.overtaken = k.rivalled || parted, k.overtaken || contradicted
+	return parted
+}
+
+// strayHistory is what a replica without a leader tells the planner. One that has applied past another history's revival has
+// passed that by, though it cannot change its configuration to show it.
+func (r *Replica) strayHistory() *cluster.History {
+	h := r.state.Config.History()
+	if r.kinship.overtaken {
+		h.Version++
+	}
+	return &h
 }
 
 // knowsEra reports whether a replica's own history has an era, if only in its log.

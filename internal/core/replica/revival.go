@@ -31,21 +31,23 @@ func (h *Host) noteListed() {
 	h.wal.Marks.SetListed(!slices.ContainsFunc(h.ordered, func(r *Replica) bool { return r.outset.unlisted }))
 }
 
-// SetFormat takes the newest format that every machine of the cluster reads.
-//
-// An image of a disk of release 0.9 has no seal, so it passes for the disk itself. At the end of the upgrade each shard
-// therefore lists a revival. It has then passed by any that such images may list later, though its members have never changed.
-func (h *Host) SetFormat(format cluster.Format) {
-	upgraded := h.opened && h.Format != 0 && h.Format < cluster.Format8 && format >= cluster.Format8
-	h.Format = format
-	if !upgraded {
-		return
-	}
+// PassBy has every shard that the node leads change its configuration, if only its version. It has then left the one that any image of its
+// voters' disks has, so an image that passes for the disk itself cannot make a later stage of the shard.
+func (h *Host) PassBy() {
 	for _, r := range h.ordered {
-		r.oweRevival()
+		r.kinship.passing = true
 		if r.leader != nil {
 			r.leader.reconsider()
 		}
+	}
+}
+
+// SetFormat takes the newest format that every machine of the cluster reads. The end of an upgrade passes by the images of release 0.9, which have no seal.
+func (h *Host) SetFormat(format cluster.Format) {
+	upgraded := h.opened && h.Format != 0 && h.Format < cluster.Format8 && format >= cluster.Format8
+	h.Format = format
+	if upgraded {
+		h.PassBy()
 	}
 }
 
@@ -64,11 +66,11 @@ func listRevival(r *Replica, next *cluster.Config) {
 	}
 }
 
-// owesChange reports whether a leader changes the configuration only to list a revival.
+// owesChange reports whether a leader changes the configuration only to list a revival, or to pass one by.
 // The true shard may still have one of its voters too, and nothing else would tell it that this one's log is another.
 func owesChange(r *Replica) bool {
 	c := &r.state.Config
-	return r.outset.unlisted && r.voice.doubt == 0 && !c.Joint() && !c.Parked()
+	return (r.outset.unlisted || r.kinship.passing) && r.voice.doubt == 0 && !c.Joint() && !c.Parked()
 }
 
 // noteRevival is for a configuration of some term that is being applied. If that was proposed since the outset, its leader has listed any revival.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -21,7 +22,9 @@ func (s *Server) place(ctx context.Context, last store.Place) (store.Place, erro
 	instance, err := s.instance(ctx, last[instanceFact] != "")
 	return store.Place{
 		instanceFact: instance,
-		"volume":     volumeSerial(s.config.Dir),
+		"volume":     volumeName(s.config.Dir),
+		"dataset":    dataset(s.config.Dir),
+		"card":       networkCard(),
 		"machine":    readFact("/sys/class/dmi/id/product_uuid"), // only root may read it
 	}, err
 }
@@ -49,15 +52,37 @@ func (s *Server) instance(ctx context.Context, expected bool) (string, error) {
 	}
 }
 
-// volumeSerial returns the serial number of the device that holds a path, or "". A partition has its disk's.
-func volumeSerial(path string) string {
+// dataset returns the id of the ZFS dataset or btrfs subvolume that holds a path, or "". Other file systems' ids are cloned with them, or change at a reboot.
+func dataset(path string) string {
+	const zfs, btrfs = 0x2fc12fc1, 0x9123683e
+	var info unix.Statfs_t
+	if unix.Statfs(path, &info) != nil || (uint32(info.Type) != zfs && uint32(info.Type) != btrfs) {
+		return ""
+	}
+	return fmt.Sprint(info.Fsid.Val)
+}
+
+// networkCard returns the hardware address of the first network card, or "". A container sees none.
+func networkCard() string {
+	const permanent = "0"
+	devices, _ := filepath.Glob("/sys/class/net/*/device")
+	for _, device := range devices {
+		if card := filepath.Dir(device); readFact(card+"/addr_assign_type") == permanent {
+			return readFact(card + "/address")
+		}
+	}
+	return ""
+}
+
+// volumeName returns what tells the device that holds a path from its clones, or "". A partition has its disk's serial number.
+func volumeName(path string) string {
 	var stat unix.Stat_t
 	if unix.Stat(path, &stat) != nil {
 		return ""
 	}
 	device := uint64(stat.Dev) //nolint:unconvert // it is narrower on some systems
 	var serials []string
-	for _, name := range []string{"serial", "device/serial", "../serial", "../device/serial"} {
+	for _, name := range []string{"serial", "device/serial", "../serial", "../device/serial", "dm/uuid", "loop/backing_file"} {
 		serials = append(serials, readFact(fmt.Sprintf("/sys/dev/block/%d:%d/%s", unix.Major(device), unix.Minor(device), name)))
 	}
 	return strings.Join(serials, "")

@@ -105,32 +105,51 @@ func (w *world) signal(m *machine, reboot bool) {
 	w.after(250*time.Millisecond, func() { w.stop(m, reboot, func() {}) })
 }
 
-// Any three of five machines return, with no reboot.
-func TestAStopOfFiveIsNoWorseThanACrash(t *testing.T) {
-	for _, gap := range []time.Duration{0, 3 * time.Second} {
-		for first := range 5 {
-			inFleet(t, 1, 5, 1, 4, func(w *world) {
-				w.setup.onDemand = 0
-				w.foundAndSettle()
-				all := w.running()
-				for _, m := range all {
-					w.signal(m, false)
-					w.pass(gap)
-				}
-				w.pass(3 * time.Second)
-				for i := range 3 {
-					w.boot(all[(first+i)%5])
-				}
-				w.pass(10 * time.Second)
-				if slices.ContainsFunc(w.shards(), func(shard cluster.ShardID) bool { return w.leader(shard) == nil }) {
-					t.Errorf("%v apart, from machine %d on: a shard stays down", gap, first)
-				}
-			})
-		}
+// Nine machines get SIGUSR1 one after another, and all but a zone return with no reboot.
+func TestAStopInTurnOutlastsAZone(t *testing.T) {
+	for _, zone := range []cluster.ZoneID{"z0", "z1", "z2"} {
+		inFleet(t, 1, 9, 1, 16, func(w *world) {
+			w.setup.onDemand, w.setup.pools = 0, 9
+			w.foundAndSettle()
+			for _, m := range w.running() {
+				w.signal(m, false)
+				w.pass(time.Second)
+			}
+			w.pass(3 * time.Second)
+			for _, m := range w.machinesWhere(func(m *machine) bool { return m.facts.Zone != zone }) {
+				w.boot(m)
+			}
+			w.mustAllLead("a shard stays down")
+		})
 	}
 }
 
-// Five are stopped. Three restart without a reboot, as they may after a crash, and save a write. Then all reboot, and two of those three are
+// SIGUSR1 promises that a reboot is no power loss. So of five it needs four back in any case, where a crash needs three, or five after a reboot.
+func TestTermFourOfFiveReturnFromSIGUSR1(t *testing.T) {
+	for _, c := range []struct {
+		back   int
+		reboot bool
+	}{{4, true}, {4, false}, {3, false}} {
+		inFleet(t, 1, 5, 1, 1, func(w *world) {
+			w.setup.onDemand = 0
+			w.foundAndSettle()
+			all := w.running()
+			for _, m := range all {
+				w.signal(m, c.reboot)
+			}
+			w.pass(3 * time.Second)
+			for _, m := range all[:c.back] {
+				w.boot(m)
+			}
+			w.pass(10 * time.Second)
+			if serves := w.leader(0) != nil; serves != (c.back == 4) {
+				t.Errorf("%+v: the shard serves: %t", c, serves)
+			}
+		})
+	}
+}
+
+// Five are shut down. Three restart without a reboot, as they may after a crash, and save a write. Then all reboot, and two of those three are
 // reverted to the stop. With the other two they have the very disks that four of five have after a stop and a reboot, so those must wait.
 func TestTermFourOfFiveCannotTellARebootFromTwoRevertedDisks(t *testing.T) {
 	inFleet(t, 1, 5, 1, 1, func(w *world) {
@@ -140,9 +159,11 @@ func TestTermFourOfFiveCannotTellARebootFromTwoRevertedDisks(t *testing.T) {
 		s, all := afterReplacing(w, 0), w.running()
 		s.endTraffic()
 		for _, m := range all {
-			w.signal(m, false)
+			m.signalled = true
+			w.doom(m, 30*time.Second)
+			w.after(30*time.Second, func() { w.stop(m, false, func() { m.deadline = 0 }) })
 		}
-		w.pass(3 * time.Second)
+		w.pass(35 * time.Second)
 		taken := snapshot(all[:2])
 		for _, m := range all[:3] {
 			w.boot(m)

@@ -74,6 +74,12 @@ func (m *machine) twinned() bool {
 
 // addTwin boots a new machine on a copy of another's disk.
 func (w *world) addTwin(m *machine, disk *image) *machine {
+	w.boot(w.makeTwin(m, disk))
+	return m.twin
+}
+
+// makeTwin is addTwin without the boot.
+func (w *world) makeTwin(m *machine, disk *image) *machine {
 	facts := m.facts
 	facts.Name = fmt.Sprint("m", len(w.machines))
 	facts.Addr = facts.Name + ":7000"
@@ -84,7 +90,6 @@ func (w *world) addTwin(m *machine, disk *image) *machine {
 	}
 	w.machines = append(w.machines, m.twin)
 	w.nemesis.everRolledBack = append(w.nemesis.everRolledBack, m, m.twin)
-	w.boot(m.twin)
 	return m.twin
 }
 
