@@ -31,7 +31,19 @@ There are two types `DB`. `command.DB` has the method `In`, which builds a comma
 - `Undo` restores `eval.Effects` and the rows, so notes that are kept in either are taken back with a failed command.
 - Lists and streams call `Insert`, `Overwrite` and `Cut` themselves, and streams write `Inline`. Their edits cannot all be told from inside `keyspace`.
 
-### Checks
+## ingest
 
-- The trace hashes of seeds 1 to 100 are the same before and after.
-- Each of the package's 152 benchmarks allocates as often as before. An open stream takes 16 bytes more, since it now holds its request.
+It has restores, imports and follows: 1,000 lines, and 19 of the 56 hidden commands. It lies above `command`, and registers those from its `init`, through `RegisterHidden`.
+A program that answers them imports it for that. One that forgets gets "unknown command", and nothing worse. The methods that `command.Keyspace` had for these jobs are now functions.
+
+The first border took everything about restores. Its list of references back had the leases, which `ONCE` reads, and the seal and the note, which a flush deletes.
+Those could have been callbacks, registered with the commands. But then a token's safety would depend on what a program links. So:
+
+- Leases and doubt stay with the tokens, and the door of a shut shard stays in `command/door.go`. A flag, `PassesDoor`, replaces its list of names.
+- The names of rows that a split or a flush must know are in `keyspace/hidden.go`.
+- `Restorer`, which turns entries into keys, stays too. It needs the inside of streams and tokens.
+
+## Checks
+
+- The trace hashes of seeds 1 to 100 are the same before and after each step.
+- Each of the package's 152 benchmarks allocates as often after the move of `keyspace` as before. An open stream takes 16 bytes more, since it now holds its request.

@@ -15,7 +15,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/credentials"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/follow"
-	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 const (
@@ -178,11 +178,11 @@ func keepUp(ctx context.Context, f *follow.Follower) error {
 func adviceAfter(err error, s follow.Status) string {
 	const shut = "\nThe cluster stays shut until --cut-over or --abandon. "
 	switch {
-	case errors.Is(err, command.ErrFollowEnded):
+	case errors.Is(err, ingest.ErrFollowEnded):
 		return "\nThat --cut-over or --abandon was cut short: run it again"
 	case errors.Is(err, follow.ErrCounted):
 		return "\nPass --counted-as-replica, and raise min-replicas-to-write by one for as long as it follows. Or pass --events, which promises less"
-	case s.Parts == 0 || errors.Is(err, command.ErrSuperseded):
+	case s.Parts == 0 || errors.Is(err, ingest.ErrSuperseded):
 		return ""
 	case errors.Is(err, follow.ErrNoPSYNC):
 		return shut + "Allow PSYNC and REPLCONF, or pass --events, which promises less"

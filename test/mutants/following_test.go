@@ -9,7 +9,7 @@ import (
 // These bugs make a cluster differ from the server that it follows.
 func TestFollowingMutants(t *testing.T) {
 	t.Parallel()
-	const follow, shard = "ops/follow", "redis/command/following.go"
+	const follow, shard, door = "ops/follow", "redis/ingest/following.go", "redis/command/door.go"
 	onRealServers := regexp.MustCompile("AnotherUse|LateFence|SlowCutOver")
 	once := catcher{follow, "^TestEachChangeAppliesOnceThroughKillsAndSplits$", "want"}
 	lifetimes := catcher{follow, "^TestNothingExpiresUntilTheClusterOpens$", "want"}
@@ -18,12 +18,12 @@ func TestFollowingMutants(t *testing.T) {
 		edit     edit
 	}{
 		"a repeated change applies again":         {once, edit{shard, "position <= *reached {\n\t\t\tcontinue", "position < *reached {\n\t\t\tcontinue"}},
-		"a child has no pact":                     {once, edit{"redis/command/upkeep.go", "pactName, leasesName", "leasesName"}},
+		"a child has no pact":                     {once, edit{"redis/command/upkeep.go", "keyspace.PactName, leasesName", "leasesName"}},
 		"a move's source may pass its other half": {once, edit{"ops/follow/across.go", "err = r.flushKey(ctx, []byte(to.name))", "_ = to"}},
-		"the sweep takes a follower's keys":       {lifetimes, edit{shard, "(x.Shut && h.Class == keyspace.KeyRows)", "false"}},
+		"the sweep takes a follower's keys":       {lifetimes, edit{door, "(x.Shut && h.Class == keyspace.KeyRows)", "false"}},
 		"a follower's keys expire":                {lifetimes, edit{"redis/keyspace/head.go", "if x.Following {", "if false {"}},
 		"a command without the flag changes a shut shard": {catcher{follow, "^TestNoClientChangesARowOfAShutShard$", "want"},
-			edit{shard, "if len(x.Tx.Changes()) > before.Changes {", "if false {"}},
+			edit{door, "if len(x.Tx.Changes()) > before.Changes {", "if false {"}},
 		"an earlier run goes on writing": {catcher{follow, "^TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd$", "want"},
 			edit{shard, "case p.Runner != a.Runner:", "case false:"}},
 		"a gateway may end a follow": {catcher{follow, "^TestOnlyAnOperatorShutsOrOpens$", "want"},

@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/replica"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // A recovery may take saved writes from a shard, which then serves on as before. So a job that spans one cannot
@@ -19,7 +20,7 @@ import (
 var errRebuilt = errors.New("the shard has been rebuilt by `spotkv recover` since this began, and may have lost writes")
 
 func askRecovery(ctx context.Context, c Cluster, shard cluster.HashRange) (cluster.ReplicaID, error) {
-	v, err := ask(ctx, c, shard, false, command.RecoveryArgs())
+	v, err := ask(ctx, c, shard, false, ingest.RecoveryArgs())
 	return cluster.ReplicaID(v.Int), err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // A shard that `recover` has recreated serves without its keys, and earlier backups may have the last copy of those.
@@ -26,7 +27,7 @@ func (r *restore) findRecovered(ctx context.Context, wanted func(cluster.HashRan
 		if !r.Hashes.overlap(shard.HashRange) {
 			return nil
 		}
-		v, err := k.Ask(shard.HashRange, false, command.RecoveryArgs())
+		v, err := k.Ask(shard.HashRange, false, ingest.RecoveryArgs())
 		if err == nil && v.Int != 0 && wanted(shard.HashRange, cluster.ReplicaID(v.Int)) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -39,7 +40,7 @@ func (r *restore) findRecovered(ctx context.Context, wanted func(cluster.HashRan
 func (r *restore) noteRefilled(ctx context.Context, shards recovered) error {
 	for hashes, recovery := range shards {
 		if err := r.do(ctx, func(k command.Keyspace) error {
-			return cluster.Cover(k.Map, hashes, func(shard cluster.Range) error { return k.NoteRefilled(shard.HashRange, recovery) })
+			return cluster.Cover(k.Map, hashes, func(shard cluster.Range) error { return ingest.NoteRefilled(k, shard.HashRange, recovery) })
 		}); err != nil {
 			return fmt.Errorf("record that a recreated shard awaits no keys: %w", err)
 		}

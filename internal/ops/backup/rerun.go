@@ -14,6 +14,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // This file decides whether a restore or import may begin, and whether it goes on from a run that was interrupted.
@@ -105,21 +106,21 @@ func (r *restore) admit(ctx context.Context) (*note, error) {
 
 // readNote returns the note of an unfinished run of this job, or else that of the last job.
 func (r *restore) readNote(k command.Keyspace) (string, error) {
-	last, err := k.RestoreNote()
+	last, err := ingest.RestoreNote(k)
 	if err != nil || parseNote(last).id == r.note.id {
 		return last, err
 	}
-	own, err := k.JobNote(r.note.id)
+	own, err := ingest.JobNote(k, r.note.id)
 	return cmp.Or(own, last), err
 }
 
 // claimEmpty admits a job that must be the first to write, and has seen no key. It returns the era in which it was admitted.
-func (r *restore) claimEmpty(ctx context.Context) (era command.Era, err error) {
+func (r *restore) claimEmpty(ctx context.Context) (era ingest.Era, err error) {
 	var rival string
 	var keys int64
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
 		// Another may have begun and ended since this one looked.
-		if era, rival, err = k.Claim(r.note.id); err == nil && rival == "" {
+		if era, rival, err = ingest.Claim(k, r.note.id); err == nil && rival == "" {
 			keys, err = k.Count()
 		}
 		return err
@@ -137,7 +138,7 @@ func (r *restore) claimEmpty(ctx context.Context) (era command.Era, err error) {
 
 // release gives up the claim of this job, or of an earlier run of it.
 func (r *restore) release(ctx context.Context) error {
-	return r.do(ctx, func(k command.Keyspace) error { return k.Release(r.note.id) })
+	return r.do(ctx, func(k command.Keyspace) error { return ingest.Release(k, r.note.id) })
 }
 
 // begin admits the job and records it. If it is to go on from an earlier run, compare first gives all the keys to expect.
@@ -146,7 +147,7 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 	if err != nil {
 		return err
 	}
-	var claimed command.Era
+	var claimed ingest.Era
 	if earlier != nil {
 		r.note = *earlier
 	} else if r.existing == Refuse {
@@ -159,7 +160,7 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 	}
 	// From here on no flush goes unnoticed.
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		r.era, err = k.SetRestoreNote(r.note.String())
+		r.era, err = ingest.SetRestoreNote(k, r.note.String())
 		return err
 	})
 	if err != nil {
@@ -185,7 +186,7 @@ func (r *restore) begin(ctx context.Context, compare func() error) error {
 	return r.renew(ctx)
 }
 
-// renew writes the note and the seals if that is due, and fails with command.ErrFlushed after a flush.
+// renew writes the note and the seals if that is due, and fails with ingest.ErrFlushed after a flush.
 func (r *restore) renew(ctx context.Context) (err error) {
 	r.renewals.Do(func() {
 		if err = r.checkLatest(ctx); err == nil {
@@ -199,7 +200,7 @@ func (r *restore) renew(ctx context.Context) (err error) {
 }
 
 func (r *restore) writeNote(ctx context.Context, text string) error {
-	return r.do(ctx, func(k command.Keyspace) error { return k.UpdateRestoreNote(r.note.id, text, r.era) })
+	return r.do(ctx, func(k command.Keyspace) error { return ingest.UpdateRestoreNote(k, r.note.id, text, r.era) })
 }
 
 // enter comes before a run's first use of a shard.
@@ -210,23 +211,23 @@ func (r *restore) enter(ctx context.Context, shard cluster.HashRange) error {
 	return r.seal(ctx, shard)
 }
 
-// seal seals a shard, and fails with command.ErrFlushed if a flush has touched it since this run first did so.
+// seal seals a shard, and fails with ingest.ErrFlushed if a flush has touched it since this run first did so.
 func (r *restore) seal(ctx context.Context, shard cluster.HashRange) error {
 	return r.do(ctx, func(k command.Keyspace) error {
-		era, err := k.Seal(shard)
+		era, err := ingest.Seal(k, shard)
 		if err != nil {
 			return err
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.seals[shard.First] = cmp.Or(r.seals[shard.First], era); r.seals[shard.First] != era {
-			return command.ErrFlushed
+			return ingest.ErrFlushed
 		}
 		return nil
 	})
 }
 
-// checkSeals fails with command.ErrFlushed if a flush has touched any shard that this run has used.
+// checkSeals fails with ingest.ErrFlushed if a flush has touched any shard that this run has used.
 func (r *restore) checkSeals(ctx context.Context) error {
 	r.mu.Lock()
 	shards := slices.Sorted(maps.Keys(r.seals))
@@ -262,7 +263,7 @@ func (r *restore) expectIn(ctx context.Context, s *stream, items []item) error {
 }
 
 // fateOf looks up the keys of a stream's next items, each at the first of its entries that is not about to expire.
-func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate command.Fate, err error) {
+func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate ingest.Fate, err error) {
 	var lasting []command.Entry
 	by := cluster.Millis(time.Now().Add(clockMargin).UnixMilli())
 	for i := range items {
@@ -275,7 +276,7 @@ func (r *restore) fateOf(ctx context.Context, s *stream, items []item) (fate com
 		}
 	}
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		if fate, err = k.FateOf(s.shard.HashRange, s.Stream, lasting); err == nil && fate.Changed > 0 && r.existing == Overwrite && s.shard.Depth > 0 {
+		if fate, err = ingest.FateOf(k, s.shard.HashRange, s.Stream, lasting); err == nil && fate.Changed > 0 && r.existing == Overwrite && s.shard.Depth > 0 {
 			fate.Changed, err = r.changedSinceAnyStream(k, s, lasting)
 		}
 		return err

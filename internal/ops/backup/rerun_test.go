@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -175,9 +176,9 @@ func TestARunOfAnOlderReleaseIsFollowedOnlyIfThatIsAskedFor(t *testing.T) {
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {
 		run, target := jobOf(numbered("key", 4000)), commandtest.NewCluster(1)
 		wantError(t, run(t.Context(), meddled(target, 1, func() error { return errors.ErrUnsupported }), Overwrite, Options{}), "incomplete")
-		text, err := keyspaceOf(t, target).RestoreNote()
+		text, err := ingest.RestoreNote(keyspaceOf(t, target))
 		must(t, err)
-		_, err = keyspaceOf(t, target).SetRestoreNote(note{id: parseNote(text).id, rule: Overwrite, began: time.Now().Unix(), format: 2}.String())
+		_, err = ingest.SetRestoreNote(keyspaceOf(t, target), note{id: parseNote(text).id, rule: Overwrite, began: time.Now().Unix(), format: 2}.String())
 		must(t, err)
 		for _, existing := range []Existing{Refuse, Overwrite} {
 			if err := run(t.Context(), target, existing, Options{}); !errors.Is(err, ErrCannotResume) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -179,7 +180,7 @@ type restore struct {
 
 	note     note
 	renewals rate.Sometimes
-	era      command.Era
+	era      ingest.Era
 	run      uint64
 	resumed  bool
 	// forerunner is the run of its kin that it first found, or zero.
@@ -195,7 +196,7 @@ type restore struct {
 	skipped int64
 	streams map[streamKey]*stream
 	// seals are by their shards' first hashes.
-	seals map[uint64]command.Era
+	seals map[uint64]ingest.Era
 	// refusals counts the keys and scripts that were refused. The later entries of abandoned keys are not sent.
 	refusals  int
 	abandoned map[keyName]bool
@@ -209,7 +210,7 @@ type keyName struct {
 func newRestore(to Cluster, existing Existing, o Options) *restore {
 	return &restore{
 		Options: o, to: to, existing: existing, pace: o.pacer().wait, renewals: rate.Sometimes{Interval: renewEvery},
-		streams: map[streamKey]*stream{}, seals: map[uint64]command.Era{}, abandoned: map[keyName]bool{},
+		streams: map[streamKey]*stream{}, seals: map[uint64]ingest.Era{}, abandoned: map[keyName]bool{},
 	}
 }
 
@@ -261,7 +262,7 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 	if err == nil {
 		err = r.checkSeals(ctx)
 	}
-	if err == nil || errors.Is(err, command.ErrFlushed) { // as a shard that is recreated seems to be
+	if err == nil || errors.Is(err, ingest.ErrFlushed) { // as a shard that is recreated seems to be
 		err = cmp.Or(r.checkRecoveries(ctx), err)
 	}
 	whole := err == nil && r.refusals == 0
@@ -275,7 +276,7 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 		err = r.writeNote(ctx, r.note.String())
 	} else if err == nil {
 		// The keys are all there. If this write was applied and only its reply lost, a rerun would be refused.
-		if err = r.writeNote(ctx, ""); err != nil && !errors.Is(err, command.ErrFlushed) {
+		if err = r.writeNote(ctx, ""); err != nil && !errors.Is(err, ingest.ErrFlushed) {
 			r.tell("The %s is complete, but the cluster may still list it as unfinished: %v", job, err)
 			err = nil
 		}
@@ -285,7 +286,7 @@ func (r *restore) finish(ctx context.Context, job string, err error) error {
 		return fmt.Errorf("%w, so this %s has stopped. Go by that run's result", errTakenOver, job)
 	case errors.Is(err, errRebuilt):
 		return fmt.Errorf("%w\nThe %s is incomplete. Run it again with --afresh, and --existing=keep or --existing=overwrite", err, job)
-	case errors.Is(err, command.ErrFlushed):
+	case errors.Is(err, ingest.ErrFlushed):
 		return fmt.Errorf("the cluster was flushed during the %s, so keys are missing. Empty it, and run the same command again", job)
 	case err != nil:
 		return fmt.Errorf("%w\nThe %s is incomplete. Run the same command again to finish it", err, job)
@@ -360,17 +361,17 @@ func (r *restore) send(ctx context.Context, s *stream, items []item) ([]item, er
 	r.mu.Lock()
 	items = slices.DeleteFunc(items, func(e item) bool { return e.Offset > 0 && r.abandoned[keyName{e.DB, string(e.Name)}] })
 	r.mu.Unlock()
-	load := command.Load{Overwrite: r.existing == Overwrite, Run: r.run, Stream: s.Stream}
+	load := ingest.Load{Overwrite: r.existing == Overwrite, Run: r.run, Stream: s.Stream}
 	for i := range items {
 		if it := &items[i]; !it.More && it.position > s.earlier.Position {
-			load.Mark = command.Mark{Position: it.position, Refused: s.refused}
+			load.Mark = ingest.Mark{Position: it.position, Refused: s.refused}
 		}
 	}
 	var t command.Tally
 	err := r.leased(ctx, func(lease uint64) error {
 		load.Lease = lease
 		return r.do(ctx, func(k command.Keyspace) (err error) {
-			t, err = k.Restore(s.shard.HashRange, entriesOf(items), load)
+			t, err = ingest.Restore(k, s.shard.HashRange, entriesOf(items), load)
 			return err
 		})
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/snapshot"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -293,7 +294,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if err != nil {
 		return c, err
 	}
-	c.Emptied = from.state.Config.Recreated() && !command.IsRefilled(settled, span)
+	c.Emptied = from.state.Config.Recreated() && !ingest.IsRefilled(settled, span)
 	exporter := &command.Exporter{Rows: settled, Lead: at.Lead, Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))

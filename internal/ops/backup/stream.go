@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // Shards split while they are restored to. A stream is for one shard at one depth, so a split ends it, and its mark stays
@@ -21,11 +22,11 @@ type streamKey struct {
 
 // stream is the keys of one part of the source for one range. One goroutine has it at a time.
 type stream struct {
-	command.Stream
+	ingest.Stream
 	key   streamKey
 	shard cluster.Range
 	// earlier is how far interrupted runs, or its forebears, had got. Missing counts the keys up to there that the shard lacks.
-	earlier command.Mark
+	earlier ingest.Mark
 	missing int64
 	refused uint64
 	// sought means that fateOf has looked up the key of the last entry that it was given.
@@ -79,8 +80,8 @@ func (r *restore) lineage(key streamKey) iter.Seq2[streamKey, cluster.HashRange]
 }
 
 // nameOf returns what the shards call a stream.
-func (r *restore) nameOf(key streamKey) command.Stream {
-	return command.Stream{Job: r.note.marks, Part: key.part + uint64(key.depth)*cluster.MaxShards}
+func (r *restore) nameOf(key streamKey) ingest.Stream {
+	return ingest.Stream{Job: r.note.marks, Part: key.part + uint64(key.depth)*cluster.MaxShards}
 }
 
 func (r *restore) begun(key streamKey) *stream {
@@ -110,7 +111,7 @@ func (r *restore) streamTo(ctx context.Context, shard cluster.Range, part uint64
 			continue
 		}
 		if err := r.do(ctx, func(k command.Keyspace) (err error) {
-			s.earlier, err = k.MarkOf(at, r.nameOf(key))
+			s.earlier, err = ingest.MarkOf(k, at, r.nameOf(key))
 			return err
 		}); err != nil {
 			return nil, err
@@ -125,12 +126,12 @@ func (r *restore) streamTo(ctx context.Context, shard cluster.Range, part uint64
 	return s, nil
 }
 
-// changedSinceAnyStream is command.Fate.Changed for a stream together with its forebears, whose receipts are in other shards.
+// changedSinceAnyStream is ingest.Fate.Changed for a stream together with its forebears, whose receipts are in other shards.
 func (r *restore) changedSinceAnyStream(k command.Keyspace, s *stream, entries []command.Entry) (int64, error) {
-	stamps, err := k.StampsOf(s.shard.HashRange, entries)
+	stamps, err := ingest.StampsOf(k, s.shard.HashRange, entries)
 	for key, at := range r.lineage(s.key) {
 		if err == nil && len(stamps) > 0 {
-			stamps, err = k.NotOf(at, r.nameOf(key), stamps)
+			stamps, err = ingest.NotOf(k, at, r.nameOf(key), stamps)
 		}
 	}
 	return int64(len(stamps)), err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // Of two runs with one source, the later takes over: see command.Kin. Only one that overwrites
@@ -25,7 +26,7 @@ func (r *restore) kin() command.Kin { return r.kinOf(r.existing == Overwrite) }
 func (r *restore) noteForerunner(ctx context.Context) error {
 	r.run = rand.Uint64() | 1
 	return r.do(ctx, func(k command.Keyspace) (err error) {
-		r.forerunner, err = k.Runner(r.kin())
+		r.forerunner, err = ingest.Runner(k, r.kin())
 		return err
 	})
 }
@@ -50,7 +51,7 @@ func (r *restore) takeOver(ctx context.Context) error {
 // replace takes the place of a kin's latest run, if that is the one expected. It returns which is the latest then.
 func (r *restore) replace(ctx context.Context, kin command.Kin, expected uint64) (latest uint64, err error) {
 	err = r.do(ctx, func(k command.Keyspace) (err error) {
-		latest, err = k.SwapRunner(kin, expected, r.run)
+		latest, err = ingest.SwapRunner(k, kin, expected, r.run)
 		return err
 	})
 	if err != nil || (latest != expected && latest != r.run) {
@@ -67,7 +68,7 @@ func (r *restore) replace(ctx context.Context, kin command.Kin, expected uint64)
 // checkLatest fails with errTakenOver if this run has been replaced.
 func (r *restore) checkLatest(ctx context.Context) error {
 	return r.do(ctx, func(k command.Keyspace) error {
-		latest, err := k.Runner(r.kin())
+		latest, err := ingest.Runner(k, r.kin())
 		if err == nil && latest != 0 && latest != r.run {
 			return errTakenOver
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -77,7 +78,7 @@ func (r *replayer) pushElement(ctx context.Context, from []byte, index, push str
 	if err := r.flushKey(ctx, from); err != nil {
 		return err
 	}
-	read := command.Timeless(r.at.DB.In(command.Words("lindex", string(from), index)))
+	read := ingest.Timeless(r.at.DB.In(command.Words("lindex", string(from), index)))
 	v, err := r.to.ask(ctx, cluster.Point(cluster.Hash(from)), false, read)
 	if err != nil || v.Kind == resp.Nil {
 		return cmp.Or(err, command.Errorf("the cluster lacks that list"))

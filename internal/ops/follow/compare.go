@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -58,7 +59,7 @@ type comparison struct {
 	Verdict
 	from     Source
 	to       *Target
-	pact     command.Pact
+	pact     ingest.Pact
 	plan     plan
 	families []*family
 	// partOf has each slot's index in families.
@@ -88,7 +89,7 @@ func newComparison(ctx context.Context, from Source, to *Target) (c *comparison,
 	c = &comparison{from: from, to: to, suspects: map[key]suspect{}, toldAt: time.Now()}
 	if c.pact, c.plan, err = to.planned(ctx); err != nil {
 		return nil, err
-	} else if c.pact.Stage == command.Open || len(c.plan.Parts) == 0 {
+	} else if c.pact.Stage == ingest.Open || len(c.plan.Parts) == 0 {
 		return nil, ErrNotFollowing
 	}
 	for i, p := range c.plan.Parts {
@@ -102,7 +103,7 @@ func newComparison(ctx context.Context, from Source, to *Target) (c *comparison,
 }
 
 // frozen reports whether a cut-over has ended the follower's writes.
-func (c *comparison) frozen() bool { return c.pact.Stage == command.Ending }
+func (c *comparison) frozen() bool { return c.pact.Stage == ingest.Ending }
 
 // planNow returns the plan, unless the follow is no longer the same.
 func (c *comparison) planNow(ctx context.Context) (plan, error) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // longestWait is how long a cut-over waits for the fence, the follower or a shard while the source refuses writes. Tests lengthen it.
@@ -41,7 +41,7 @@ type cutter struct {
 // decided that, the source takes writes again, even if an earlier run had stopped them. Otherwise a second call finishes the work.
 func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (Outcome, error) {
 	pact, _, err := to.planned(ctx)
-	if err != nil || pact.Stage == command.Open {
+	if err != nil || pact.Stage == ingest.Open {
 		return Outcome{}, cmp.Or(err, ErrNotFollowing)
 	}
 	k := &cutter{fence: fence{from: from, turn: &turn{to: to, job: pact.Job}}}
@@ -50,7 +50,7 @@ func CutOver(ctx context.Context, from Source, to *Target, writesStopped bool) (
 		return Outcome{}, err
 	}
 	o, err := k.run(ctx, writesStopped)
-	if err != nil && (pact.Stage == command.Following || errors.Is(err, errCopiedAnew)) {
+	if err != nil && (pact.Stage == ingest.Following || errors.Is(err, errCopiedAnew)) {
 		err = k.giveUp(context.WithoutCancel(ctx), err)
 	}
 	return o, err
@@ -220,7 +220,7 @@ func (k *cutter) resume(ctx context.Context, c *comparison, writesStopped bool) 
 func (k *cutter) checkPlan(ctx context.Context) error {
 	pact, p, err := k.turn.to.planned(ctx)
 	for i, part := range p.Parts {
-		if pact.Stage == command.Ending && (!part.Copied || (i < len(k.turn.Decided) && k.turn.Decided[i].History != part.History)) {
+		if pact.Stage == ingest.Ending && (!part.Copied || (i < len(k.turn.Decided) && k.turn.Decided[i].History != part.History)) {
 			return errCopiedAnew
 		}
 	}
@@ -260,10 +260,10 @@ func (k *cutter) giveUp(ctx context.Context, cause error) error {
 // Abandon opens the cluster with whatever keys it has, and leaves the source alone.
 func Abandon(ctx context.Context, to *Target) error {
 	pacts, err := to.pacts(ctx)
-	if err != nil || !slices.ContainsFunc(pacts, func(p command.Pact) bool { return p.Stage != command.Open }) {
+	if err != nil || !slices.ContainsFunc(pacts, func(p ingest.Pact) bool { return p.Stage != ingest.Open }) {
 		return cmp.Or(err, ErrNotFollowing)
 	}
-	last := slices.MaxFunc(pacts, func(a, b command.Pact) int { return cmp.Compare(a.Job, b.Job) })
+	last := slices.MaxFunc(pacts, func(a, b ingest.Pact) int { return cmp.Compare(a.Job, b.Job) })
 	if t := (&turn{to: to, job: last.Job}); t.read(ctx) == nil && len(t.Fenced) > 0 { // an older format has no record
 		to.tellf("A cut-over has stopped the writes of %s. To use that source again, lower %s there by %d.", strings.Join(t.Fenced, ", "), fenceSetting, fenceHeight)
 	}
@@ -275,8 +275,8 @@ func unfinished(err error) error {
 }
 
 // open ends a follow. The home is the last to open, so it shows an end that was cut short.
-func (t *Target) open(ctx context.Context, last command.Pact) error {
-	for open := (command.Pact{Job: last.Job}); ; {
+func (t *Target) open(ctx context.Context, last ingest.Pact) error {
+	for open := (ingest.Pact{Job: last.Job}); ; {
 		first := t.Map().At(0).HashRange
 		err := t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) (err error) {
 			if shard.First > 0 {

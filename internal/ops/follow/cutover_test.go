@@ -19,6 +19,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/rdb/rdbtest"
 )
 
@@ -519,7 +520,7 @@ func TestACutOverShowsThatARecreatedShardHasItsKeysBack(t *testing.T) {
 	r := b.follow(named(source))
 	must(t, b.cutOver(named(source), false))
 	await(t, "the follower to end", r.hasEnded)
-	if !command.IsRefilled(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}, shard.Span) {
+	if !ingest.IsRefilled(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}, shard.Span) {
 		t.Error("every backup of the cluster would be partial")
 	}
 }

@@ -1,6 +1,6 @@
 // Package follow keeps a cluster equal to a live Redis or Valkey, compares the two, and moves the writes over.
 //
-// All that must last is in the cluster: each shard has a command.Pact, and one has the plan. So the follower may be
+// All that must last is in the cluster: each shard has a ingest.Pact, and one has the plan. So the follower may be
 // killed, and started again anywhere. The commands that compare and cut over are processes of their own, which watch the plan.
 package follow
 
@@ -19,7 +19,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
-	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 const (
@@ -93,7 +93,7 @@ type Follower struct {
 func (f *Follower) Run(ctx context.Context) error {
 	positions, err := f.begin(ctx)
 	for err == nil {
-		if err = f.keepUp(ctx, positions); errors.Is(err, command.ErrFollowEnded) || errors.Is(err, command.ErrSuperseded) {
+		if err = f.keepUp(ctx, positions); errors.Is(err, ingest.ErrFollowEnded) || errors.Is(err, ingest.ErrSuperseded) {
 			if positions, err = f.afterRefusal(ctx); positions == nil {
 				break
 			}
@@ -106,19 +106,19 @@ func (f *Follower) Run(ctx context.Context) error {
 // If a shard has only forgotten it, as after a recovery, it shuts that again, and returns as begin does.
 func (f *Follower) afterRefusal(ctx context.Context) ([]uint64, error) {
 	pacts, err := f.To.pacts(ctx)
-	if err != nil || slices.ContainsFunc(pacts, func(p command.Pact) bool {
-		return p.Job > f.plan.Job || (p.Job == f.plan.Job && p.Stage != command.Following)
+	if err != nil || slices.ContainsFunc(pacts, func(p ingest.Pact) bool {
+		return p.Job > f.plan.Job || (p.Job == f.plan.Job && p.Stage != ingest.Following)
 	}) {
 		return nil, err
-	} else if slices.ContainsFunc(pacts, func(p command.Pact) bool { return p.Runner > f.runner }) {
-		return nil, command.ErrSuperseded
+	} else if slices.ContainsFunc(pacts, func(p ingest.Pact) bool { return p.Runner > f.runner }) {
+		return nil, ingest.ErrSuperseded
 	}
 	f.To.Tell("A shard has lost what it was given, as after a recovery. All keys are copied again.")
 	parts := slices.Clone(f.plan.Parts)
 	for i := range parts {
 		parts[i].Copied = false
 	}
-	return f.take(ctx, command.Pact{Job: f.plan.Job, Runner: f.runner, Stage: command.Following}, parts)
+	return f.take(ctx, ingest.Pact{Job: f.plan.Job, Runner: f.runner, Stage: ingest.Following}, parts)
 }
 
 // keepUp takes each part's last position, and returns only with an error.
@@ -145,9 +145,9 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 		return nil, err
 	}
 	if pact.Job == 0 { // even if a recovery has shut the home
-		pact.Stage = command.Open
+		pact.Stage = ingest.Open
 	}
-	if pact.Stage == command.Open || f.Afresh || p.Events != f.Events || len(p.Parts) == 0 {
+	if pact.Stage == ingest.Open || f.Afresh || p.Events != f.Events || len(p.Parts) == 0 {
 		if p.Parts, err = f.From.parts(ctx); err != nil {
 			return nil, err
 		}
@@ -159,7 +159,7 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 }
 
 // take makes this run the only writer.
-func (f *Follower) take(ctx context.Context, last command.Pact, parts []Part) ([]uint64, error) {
+func (f *Follower) take(ctx context.Context, last ingest.Pact, parts []Part) ([]uint64, error) {
 	pact, positions, err := f.To.shut(ctx, last, parts)
 	if err != nil {
 		return nil, err
@@ -176,14 +176,14 @@ func numberAfter(last uint64) uint64 {
 
 // shut makes a new runner the only writer of every shard, given the home's pact. It returns that runner's, and each part's last position.
 // A part of which some shard knows nothing is no longer Copied.
-func (t *Target) shut(ctx context.Context, last command.Pact, parts []Part) (command.Pact, []uint64, error) {
-	pact := command.Pact{Job: last.Job, Runner: numberAfter(last.Runner), Stage: command.Following}
-	if last.Stage == command.Open {
+func (t *Target) shut(ctx context.Context, last ingest.Pact, parts []Part) (ingest.Pact, []uint64, error) {
+	pact := ingest.Pact{Job: last.Job, Runner: numberAfter(last.Runner), Stage: ingest.Following}
+	if last.Stage == ingest.Open {
 		pact.Job = pact.Runner
 		if keys, err := t.keyspace(ctx, 0).Count(); err != nil {
 			return pact, nil, err
 		} else if keys > 0 {
-			return pact, nil, command.ErrHoldsKeys
+			return pact, nil, ingest.ErrHoldsKeys
 		}
 	}
 	if _, err := t.ask(ctx, home, true, pact.Enter()); err != nil {
@@ -198,7 +198,7 @@ func (t *Target) shut(ctx context.Context, last command.Pact, parts []Part) (com
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		own := command.DecodePact(v.Text).Positions
+		own := ingest.DecodePact(v.Text).Positions
 		for i, position := range append(own, make([]uint64, len(parts))...)[:len(parts)] {
 			positions[i], parts[i].Copied = max(positions[i], position), parts[i].Copied && position > 0
 		}
@@ -217,7 +217,7 @@ func (f *Follower) save(ctx context.Context) error {
 	f.mu.Lock()
 	encoded := codec.Marshal(&f.plan)
 	f.mu.Unlock()
-	_, err := f.To.ask(ctx, home, true, command.Author{Runner: f.runner}.SavePlan(encoded))
+	_, err := f.To.ask(ctx, home, true, ingest.Author{Runner: f.runner}.SavePlan(encoded))
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -90,7 +91,7 @@ func (k key) entry(dump, expiry resp.Value) (command.Entry, error) {
 
 // read returns a command on the key for its shard.
 func (k key) read(name string, rest ...string) command.Args {
-	return command.Timeless(k.db.In(command.Words(append([]string{name, k.name}, rest...)...)))
+	return ingest.Timeless(k.db.In(command.Words(append([]string{name, k.name}, rest...)...)))
 }
 
 // dumpBody asks a shard for some keys.

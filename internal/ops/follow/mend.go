@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // Some keys cannot be followed exactly. A master does not pass on all that a stream's groups know, and a stored search of
@@ -18,7 +19,7 @@ const turnBits = 40
 
 // newMender returns a sink that writes beside the follower, as one more part. Nothing of an earlier turn's can land after that.
 func (c *comparison) newMender(ctx context.Context, turn uint64) (*sink, error) {
-	s := newSink(c.to, command.Author{Runner: c.pact.Runner, Part: uint64(len(c.families))}, turn>>nonceBits<<turnBits)
+	s := newSink(c.to, ingest.Author{Runner: c.pact.Runner, Part: uint64(len(c.families))}, turn>>nonceBits<<turnBits)
 	_, err := s.stampShards(ctx)
 	return s, err
 }
@@ -45,7 +46,7 @@ func (c *comparison) mend(ctx context.Context, mender *sink) error {
 	if err := c.among(masters, keys, func(master *conn, share []key) error {
 		return master.dump(share, func(k key, e *command.Entry) error {
 			if c.suspects[k] = (suspect{}); len(tokens[k]) > 0 {
-				for change := range e.Changes(tokens[k]) {
+				for change := range ingest.ChangesOf(e, tokens[k]) {
 					mender.add(change)
 				}
 			}

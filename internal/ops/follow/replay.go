@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -28,7 +29,7 @@ type Checkpoint struct {
 // replayer turns a master's stream into changes.
 type replayer struct {
 	*sink
-	slots *command.SlotSet
+	slots *ingest.SlotSet
 	at    Checkpoint
 	// doubtful is the last position that an earlier run has given to any shard.
 	doubtful uint64
@@ -108,7 +109,7 @@ func (r *replayer) take(ctx context.Context, args command.Args) (err error) {
 			r.run(r.at.DB, strings.TrimSuffix(spec.Name, "nx"), key...)
 		}
 	case new(command.Place).Add(spec, args):
-		r.add(command.ChangeBy(r.at.DB, keys[0], args))
+		r.add(ingest.ChangeBy(r.at.DB, keys[0], args))
 	default:
 		err = r.across(ctx, spec.Name, args, keys)
 		if _, refused := errors.AsType[resp.Error](err); refused {

@@ -18,6 +18,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -53,7 +54,7 @@ func (b *bench) start() *replayer {
 	must(b.t, err)
 	pact, positions, err := b.shut(b.t.Context(), pact, []Part{{}})
 	must(b.t, err)
-	return &replayer{sink: newSink(b.Target, command.Author{Runner: pact.Runner}, 0), slots: slotSet(allSlots), doubtful: positions[0]}
+	return &replayer{sink: newSink(b.Target, ingest.Author{Runner: pact.Runner}, 0), slots: slotSet(allSlots), doubtful: positions[0]}
 }
 
 func (b *bench) play(r *replayer, lines ...string) error {
@@ -195,7 +196,7 @@ func TestOnlyTheLatestRunWritesAndOnlyUntilTheEnd(t *testing.T) {
 	}
 	b.want("incr n", ":2")
 	wantError(t, Abandon(t.Context(), b.Target), "follows nothing")
-	pact.Stage = command.Open
+	pact.Stage = ingest.Open
 	_, _, err = b.shut(t.Context(), pact, []Part{{}})
 	wantError(t, err, "needs an empty one")
 }
@@ -216,9 +217,9 @@ func TestACutOverNeverOpensAHalfMadeCopy(t *testing.T) {
 func TestOnlyAnOperatorShutsOrOpens(t *testing.T) {
 	b := newBench(t, 1)
 	job := b.start().author.Runner
-	for _, stage := range []command.Stage{command.Following, command.Ending, command.Open} {
-		pact := command.Pact{Job: job, Runner: job + 1, Stage: stage}
-		for _, args := range []command.Args{pact.Enter(), command.SwapCutOver(nil, []byte("notes"), nil)} {
+	for _, stage := range []ingest.Stage{ingest.Following, ingest.Ending, ingest.Open} {
+		pact := ingest.Pact{Job: job, Runner: job + 1, Stage: stage}
+		for _, args := range []command.Args{pact.Enter(), ingest.SwapCutOver(nil, []byte("notes"), nil)} {
 			done := make(chan router.Result, 1)
 			b.Submit(router.Call{To: home, Write: true, Body: command.Body(args), Done: func(r router.Result) { done <- r }})
 			_, err := command.Reply((<-done).Body)
@@ -293,7 +294,7 @@ func TestAnotherSourceThanThePlansIsRefused(t *testing.T) {
 func TestACutOverIsFinishedOnlyBehindItsFence(t *testing.T) {
 	for setting, reply := range map[string]string{"999": ":1", "0": "-READONLY"} {
 		b, from := newBench(t, 1), fakeMaster(t, setting)
-		ending := command.Pact{Job: b.copied(from), Stage: command.Ending}
+		ending := ingest.Pact{Job: b.copied(from), Stage: ingest.Ending}
 		_, err := b.ask(t.Context(), home, true, ending.Enter())
 		must(t, err)
 		if _, err = CutOver(t.Context(), from, b.Target, false); setting != "999" {

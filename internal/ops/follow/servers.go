@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -126,8 +127,8 @@ func (s *standing) masterOf(slot int) string {
 }
 
 // slotSet reads slots as CLUSTER NODES spells them.
-func slotSet(text string) *command.SlotSet {
-	var set command.SlotSet
+func slotSet(text string) *ingest.SlotSet {
+	var set ingest.SlotSet
 	for run := range strings.FieldsSeq(text) {
 		first, last, _ := strings.Cut(run, "-")
 		for slot, end := number(first), min(number(cmp.Or(last, first)), command.RedisSlots-1); slot <= end; slot++ {
@@ -215,8 +216,8 @@ func (s *Source) parts(ctx context.Context) (parts []Part, err error) {
 			parts, all = append(parts, Part{Slots: n.slots, Addrs: []string{n.addr}}), append(all, n.slots)
 		}
 	}
-	if *slotSet(strings.Join(all, " ")) != *slotSet(allSlots) || len(parts) >= command.MaxParts { // a cut-over writes as one more
-		return nil, fmt.Errorf("the source must have a master for every slot, and fewer than %d", command.MaxParts)
+	if *slotSet(strings.Join(all, " ")) != *slotSet(allSlots) || len(parts) >= ingest.MaxParts { // a cut-over writes as one more
+		return nil, fmt.Errorf("the source must have a master for every slot, and fewer than %d", ingest.MaxParts)
 	}
 	return parts, nil
 }

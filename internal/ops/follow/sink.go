@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 // roundWeight is about the most that a sink holds.
@@ -18,7 +19,7 @@ const roundWeight = 32 << 20
 // So whatever is repeated or cut short, it has exactly those up to the position that it stores.
 type sink struct {
 	to     *Target
-	author command.Author
+	author ingest.Author
 	// position is that of the last change that was added.
 	position uint64
 	// pending has the changes that are yet to be sent, by their root, which no split alters.
@@ -27,16 +28,16 @@ type sink struct {
 }
 
 type queue struct {
-	changes []command.Change
+	changes []ingest.Change
 	weight  int
 }
 
-func newSink(to *Target, author command.Author, position uint64) *sink {
+func newSink(to *Target, author ingest.Author, position uint64) *sink {
 	return &sink{to: to, author: author, position: position, pending: map[cluster.ShardID]queue{}}
 }
 
 // add gives a change the next position.
-func (s *sink) add(c command.Change) {
+func (s *sink) add(c ingest.Change) {
 	if c.Position = s.position + 1; !c.Partial {
 		s.position++
 	}
@@ -47,7 +48,7 @@ func (s *sink) add(c command.Change) {
 
 // run adds a command whose first argument is its key.
 func (s *sink) run(db command.DB, name string, args ...[]byte) {
-	s.add(command.ChangeBy(db, args[0], append(command.Words(name), args...)))
+	s.add(ingest.ChangeBy(db, args[0], append(command.Words(name), args...)))
 }
 
 // put adds what replaces a key by an entry, or deletes it if that is empty. It takes one position.
@@ -55,7 +56,7 @@ func (s *sink) put(e *command.Entry) {
 	if len(e.Values) == 0 {
 		s.run(e.DB, "del", e.Name)
 	}
-	for c := range e.Changes() {
+	for c := range ingest.ChangesOf(e) {
 		s.add(c)
 	}
 }
@@ -82,23 +83,23 @@ func (s *sink) flushKey(ctx context.Context, key []byte) error {
 }
 
 func (s *sink) flushSome(ctx context.Context, chosen func(cluster.ShardID, queue) bool) error {
-	var changes []command.Change
+	var changes []ingest.Change
 	for root, q := range s.pending {
 		if chosen(root, q) {
 			changes, s.weight = append(changes, q.changes...), s.weight-q.weight
 			delete(s.pending, root)
 		}
 	}
-	return byShard(ctx, s.to, changes, func(c command.Change) uint64 { return c.Hash }, s.send)
+	return byShard(ctx, s.to, changes, func(c ingest.Change) uint64 { return c.Hash }, s.send)
 }
 
-func (s *sink) send(ctx context.Context, shard cluster.HashRange, changes []command.Change) (err error) {
+func (s *sink) send(ctx context.Context, shard cluster.HashRange, changes []ingest.Change) (err error) {
 	for len(changes) > 0 && err == nil {
 		n := 1
 		for weight := changes[0].Weight; n < len(changes) && weight+changes[n].Weight <= command.RestoreWeight; n++ {
 			weight += changes[n].Weight
 		}
-		err = halving(changes[:n], func(some []command.Change) error {
+		err = halving(changes[:n], func(some []ingest.Change) error {
 			_, err := s.to.ask(ctx, shard, true, s.author.Apply(some))
 			return err
 		})
@@ -108,17 +109,17 @@ func (s *sink) send(ctx context.Context, shard cluster.HashRange, changes []comm
 }
 
 // wipe deletes the keys in some slots, of one database or with command.Databases of all.
-func (s *sink) wipe(ctx context.Context, db command.DB, slots *command.SlotSet) error {
+func (s *sink) wipe(ctx context.Context, db command.DB, slots *ingest.SlotSet) error {
 	if err := s.flush(ctx); err != nil {
 		return err
 	}
 	s.position++
 	return s.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		return s.wipeShard(ctx, shard, command.Wiped{DB: db, Slots: slots})
+		return s.wipeShard(ctx, shard, ingest.Wiped{DB: db, Slots: slots})
 	})
 }
 
-func (s *sink) wipeShard(ctx context.Context, shard cluster.HashRange, keys command.Wiped) error {
+func (s *sink) wipeShard(ctx context.Context, shard cluster.HashRange, keys ingest.Wiped) error {
 	for from := []byte(nil); ; {
 		v, err := s.to.ask(ctx, shard, true, s.author.Wipe(s.position, keys, from))
 		from = v.Text
@@ -130,7 +131,7 @@ func (s *sink) wipeShard(ctx context.Context, shard cluster.HashRange, keys comm
 
 // replace has load write a whole copy of some slots over their keys, and only then deletes the keys that the copy lacks.
 // So a copy that never ends takes no key away.
-func (s *sink) replace(ctx context.Context, slots *command.SlotSet, load func() error) error {
+func (s *sink) replace(ctx context.Context, slots *ingest.SlotSet, load func() error) error {
 	s.position++
 	before, err := s.stampShards(ctx)
 	if err != nil {
@@ -144,7 +145,7 @@ func (s *sink) replace(ctx context.Context, slots *command.SlotSet, load func() 
 	}
 	s.position++
 	return s.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		return s.wipeShard(ctx, shard, command.Wiped{DB: command.Databases, Slots: slots, UpTo: before.at(shard.First)})
+		return s.wipeShard(ctx, shard, ingest.Wiped{DB: command.Databases, Slots: slots, UpTo: before.at(shard.First)})
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -86,7 +87,7 @@ func (t *Target) ask(ctx context.Context, to cluster.HashRange, write bool, args
 // keyspace reads the keys as the follower sees them.
 func (t *Target) keyspace(ctx context.Context, db command.DB) command.Keyspace {
 	return command.Keyspace{Map: t.Map, DB: db, Ask: func(to cluster.HashRange, _ bool, args command.Args) (resp.Value, error) {
-		return t.ask(ctx, to, false, command.Timeless(args))
+		return t.ask(ctx, to, false, ingest.Timeless(args))
 	}}
 }
 
@@ -134,7 +135,7 @@ func halving[T any](items []T, do func([]T) error) error {
 }
 
 // pacts returns every shard's. After a recovery the home's does not tell of the others.
-func (t *Target) pacts(ctx context.Context) (all []command.Pact, err error) {
+func (t *Target) pacts(ctx context.Context) (all []ingest.Pact, err error) {
 	var mu sync.Mutex
 	err = t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
 		pact, err := t.pactAt(ctx, shard)
@@ -152,7 +153,7 @@ func (t *Target) pacts(ctx context.Context) (all []command.Pact, err error) {
 func (t *Target) recoveries(ctx context.Context) (all []int64, err error) {
 	var mu sync.Mutex
 	err = t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		v, err := t.ask(ctx, shard, false, command.RecoveryArgs())
+		v, err := t.ask(ctx, shard, false, ingest.RecoveryArgs())
 		mu.Lock()
 		defer mu.Unlock()
 		if err == nil && v.Int != 0 {
@@ -173,31 +174,31 @@ func (t *Target) noteRefilled(ctx context.Context, recoveries []int64) error {
 		return t.ask(ctx, to, write, args)
 	}}
 	return t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		v, err := t.ask(ctx, shard, false, command.RecoveryArgs())
+		v, err := t.ask(ctx, shard, false, ingest.RecoveryArgs())
 		if err != nil || !slices.Contains(recoveries, v.Int) {
 			return err
 		}
-		return k.NoteRefilled(shard, cluster.ReplicaID(v.Int))
+		return ingest.NoteRefilled(k, shard, cluster.ReplicaID(v.Int))
 	})
 }
 
-func (t *Target) pactAt(ctx context.Context, shard cluster.HashRange) (command.Pact, error) {
-	v, err := t.ask(ctx, shard, false, command.PlanArgs())
+func (t *Target) pactAt(ctx context.Context, shard cluster.HashRange) (ingest.Pact, error) {
+	v, err := t.ask(ctx, shard, false, ingest.PlanArgs())
 	if err != nil || len(v.Items) == 0 {
-		return command.Pact{}, cmp.Or(err, resp.ErrMalformed)
+		return ingest.Pact{}, cmp.Or(err, resp.ErrMalformed)
 	}
-	return command.DecodePact(v.Items[0].Text), nil
+	return ingest.DecodePact(v.Items[0].Text), nil
 }
 
 // planned returns the home's pact, and the plan if it is of that job.
-func (t *Target) planned(ctx context.Context) (pact command.Pact, p plan, err error) {
-	v, err := t.ask(ctx, home, false, command.PlanArgs())
+func (t *Target) planned(ctx context.Context) (pact ingest.Pact, p plan, err error) {
+	v, err := t.ask(ctx, home, false, ingest.PlanArgs())
 	if err != nil {
 		return pact, p, err
 	} else if len(v.Items) != 2 {
 		return pact, p, resp.ErrMalformed
 	}
-	if pact = command.DecodePact(v.Items[0].Text); len(v.Items[1].Text) > 0 {
+	if pact = ingest.DecodePact(v.Items[0].Text); len(v.Items[1].Text) > 0 {
 		err = codec.Unmarshal(v.Items[1].Text, &p)
 	}
 	if p.Job != pact.Job {

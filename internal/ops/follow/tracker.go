@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 const (
@@ -46,7 +46,7 @@ func (t *tracker) reached(at Checkpoint) {
 }
 
 func (t *tracker) newSink(position uint64) *sink {
-	return newSink(t.To, command.Author{Runner: t.runner, Part: uint64(t.index)}, position)
+	return newSink(t.To, ingest.Author{Runner: t.runner, Part: uint64(t.index)}, position)
 }
 
 // forget must come before a part's keys are replaced, so that no later run resumes it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 var (
@@ -44,7 +45,7 @@ type turn struct {
 
 // read learns the record, and chooses a number above its Turn. The first write then takes the turn.
 func (t *turn) read(ctx context.Context) error {
-	err := t.swap(ctx, command.SwapCutOver(nil, nil, nil))
+	err := t.swap(ctx, ingest.SwapCutOver(nil, nil, nil))
 	t.number = numberAfter(t.Turn)
 	return err
 }
@@ -71,13 +72,13 @@ func (t *turn) write(ctx context.Context, fenced []string, decided []tally) erro
 	if t.Turn > t.number {
 		return errOvertaken
 	}
-	var ending *command.Pact
+	var ending *ingest.Pact
 	if len(decided) > 0 {
-		ending = &command.Pact{Job: t.job, Stage: command.Ending}
+		ending = &ingest.Pact{Job: t.job, Stage: ingest.Ending}
 	}
 	for len(t.Decided) == 0 {
 		next := codec.Marshal(record{t.job, t.number, t.Step + 1, fenced, decided, t.recoveries})
-		if err := t.swap(ctx, command.SwapCutOver(t.stored, next, ending)); err != nil || bytes.Equal(t.stored, next) {
+		if err := t.swap(ctx, ingest.SwapCutOver(t.stored, next, ending)); err != nil || bytes.Equal(t.stored, next) {
 			return err
 		} else if t.Turn != t.number {
 			return errOvertaken

@@ -38,18 +38,18 @@ func alarmDue(rec *keyspace.Record) cluster.Millis {
 	return rec.Expiry
 }
 
-func alarmHead(x *request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) keyspace.Head {
+func alarmHead(x *Request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) keyspace.Head {
 	return keyspace.Head{Hash: keyspace.RowHash(x.Span.Lo), Class: keyspace.StagedRows, Name: append(append(alarmName(at), id[:]...), keyRow...)}
 }
 
-func removeAlarm(x *request, alarm keyspace.Head) {
+func removeAlarm(x *Request, alarm keyspace.Head) {
 	if x.ReadHead(&alarm) == nil && alarm.Size > 0 {
 		x.RemoveHead(&alarm)
 	}
 }
 
 // setAlarm stores one. A write's has a new id, and so needs no read. The sweep's have none, so that a key's alarms merge.
-func setAlarm(x *request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) {
+func setAlarm(x *Request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) {
 	at = min(at, x.Now.Add(longestAlarm))
 	h := alarmHead(x, at, id, keyRow)
 	if id == (keyspace.OwnerID{}) && x.ReadHead(&h) != nil {
@@ -64,7 +64,7 @@ func setAlarm(x *request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte)
 }
 
 // findAlarmed is FindGarbage for the keys whose alarms are due. It sets Alarm to the time of the next.
-func findAlarmed(x *request, s eval.Search, limit int) (f eval.Findings) {
+func findAlarmed(x *Request, s eval.Search, limit int) (f eval.Findings) {
 	first, from := keyspace.RowHash(x.Span.Lo), s.From
 	if from == nil {
 		from = keyspace.AppendRowKey(nil, first, keyspace.StagedRows, alarmName(s.Alarms))
@@ -86,7 +86,7 @@ func findAlarmed(x *request, s eval.Search, limit int) (f eval.Findings) {
 }
 
 // resetAlarm removes the alarm by which some garbage was found, and sets the next if the key still needs one.
-func resetAlarm(x *request, g *eval.Garbage) {
+func resetAlarm(x *Request, g *eval.Garbage) {
 	removeAlarm(x, keyspace.ParseHead(g.Alarm))
 	if !x.Span.Contains(g.Row) {
 		return // it went with a split

@@ -64,7 +64,7 @@ func notNaN(f float64) float64 {
 
 func sum(a, b float64) float64 { return notNaN(a + b) }
 
-func (a *algebra) open(x *request, keys Args) error {
+func (a *algebra) open(x *Request, keys Args) error {
 	for _, key := range keys {
 		h, err := x.Load(key)
 		if err != nil {
@@ -99,7 +99,7 @@ func (o operand) visit(each func(name []byte, score float64) bool) {
 }
 
 // compute reads all of every operand for a union, and otherwise all of only one.
-func (a *algebra) compute(x *request) (results []result, err error) {
+func (a *algebra) compute(x *Request) (results []result, err error) {
 	if a.operation != difference {
 		slices.SortStableFunc(a.operands, func(p, q operand) int { return cmp.Compare(p.Len(), q.Len()) })
 	}
@@ -145,13 +145,13 @@ func (a *algebra) compute(x *request) (results []result, err error) {
 }
 
 // finish computes the result and replies. The destination is only for one that is stored.
-func (a *algebra) finish(x *request, to outcome, destination []byte) error {
+func (a *algebra) finish(x *Request, to outcome, destination []byte) error {
 	results, err := a.compute(x)
 	switch {
 	case err != nil:
 		return err
 	case to == counted:
-		return x.integer(int64(len(results)))
+		return x.Integer(int64(len(results)))
 	case a.family == keyspace.SortedSetKind:
 		items := make(Args, len(results))
 		for i, r := range results {
@@ -168,7 +168,7 @@ func (a *algebra) finish(x *request, to outcome, destination []byte) error {
 	case to == listed:
 		x.Out = x.proto.AppendSet(x.Out, len(results))
 		for _, r := range results {
-			_ = x.bulk(r.name)
+			_ = x.Bulk(r.name)
 		}
 		return nil
 	}
@@ -179,13 +179,13 @@ func (a *algebra) finish(x *request, to outcome, destination []byte) error {
 	if err != nil {
 		return err
 	}
-	_ = x.integer(int64(len(results)))
+	_ = x.Integer(int64(len(results)))
 	return c.Commit()
 }
 
 // combineSets returns SUNION and its kin, but for SINTERCARD.
-func combineSets(op operation, to outcome) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func combineSets(op operation, to outcome) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		a, keys := algebra{operation: op, family: keyspace.SetKind, aggregate: sum}, args[1:]
 		if to == stored {
 			keys = keys[1:]
@@ -197,7 +197,7 @@ func combineSets(op operation, to outcome) func(*request, Args) error {
 	}
 }
 
-func sintercard(x *request, args Args) error {
+func sintercard(x *Request, args Args) error {
 	n, err := parseAtLeast(args[1], 1, "numkeys should be greater than 0")
 	if err != nil {
 		return err
@@ -216,8 +216,8 @@ func sintercard(x *request, args Args) error {
 }
 
 // combineSorted returns ZUNION and its kin.
-func combineSorted(name string, op operation, to outcome) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func combineSorted(name string, op operation, to outcome) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		rest := args[1:]
 		if to == stored {
 			rest = rest[1:]
@@ -242,7 +242,7 @@ func combineSorted(name string, op operation, to outcome) func(*request, Args) e
 	}
 }
 
-func (a *algebra) parseOptions(x *request, rest Args, to outcome) (err error) {
+func (a *algebra) parseOptions(x *Request, rest Args, to outcome) (err error) {
 	weighs := a.operation != difference && to != counted
 	for len(rest) > 0 && err == nil {
 		switch word := rest[0]; {

@@ -64,7 +64,7 @@ func setFlag(arg []byte, words []string, flags ...*bool) bool {
 }
 
 // parseScore refuses a number that is too large or too small for a float64.
-func (x *request) parseScore(text []byte) (float64, bool) {
+func (x *Request) parseScore(text []byte) (float64, bool) {
 	f, ok := x.parseLooseScore(text)
 	digits, _, _ := bytes.Cut(bytes.ToLower(text), []byte("e"))
 	rounded := (f == 0 || math.IsInf(f, 0)) && bytes.ContainsAny(digits, "123456789")
@@ -72,7 +72,7 @@ func (x *request) parseScore(text []byte) (float64, bool) {
 }
 
 // parseLooseScore reads the end of a range, where an empty text is zero. It reads nothing once the request must not go on.
-func (x *request) parseLooseScore(text []byte) (float64, bool) {
+func (x *Request) parseLooseScore(text []byte) (float64, bool) {
 	if len(text) == 0 {
 		return 0, true
 	}
@@ -102,7 +102,7 @@ func parseDouble(text []byte) (float64, error) {
 }
 
 // payForNumber counts the work of a numeral that is long or extreme. Those are converted in long arithmetic, up to some hundred times slower.
-func (x *request) payForNumber(text []byte, f float64) {
+func (x *Request) payForNumber(text []byte, f float64) {
 	const leastQuick, slowWork, bytesPerWork = 1e-300, 20, 16
 	rounded := (f == 0 || math.IsInf(f, 0)) && bytes.ContainsAny(text, "eE")
 	if len(text) > quickBytes || rounded || (f != 0 && math.Abs(f) < leastQuick) {

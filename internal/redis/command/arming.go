@@ -9,8 +9,8 @@ import (
 // the shard is armed: a head joins the queue of deleted collections, and the sweep gives each key its alarm before that head goes.
 // Its payload is the row to go on from.
 
-// beginArming does so from the first key, if some kinds of events need it.
-func beginArming(x *request, kinds EventKinds) error {
+// BeginArming does so from the first key, if some kinds of events need it.
+func BeginArming(x *Request, kinds EventKinds) error {
 	if kinds&expiredEvents == 0 || x.Keys == 0 {
 		return nil
 	}

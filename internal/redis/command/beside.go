@@ -40,14 +40,14 @@ func (s *Share) RunBody(r *Run) []byte {
 }
 
 // runBeside is "_run numbers versions image commands".
-func runBeside(x *request, args Args) error {
+func runBeside(x *Request, args Args) error {
 	r, versions := codec.NewReader(args[1]), Versions(args[2])
 	size := func() int { return int(min(r.Uint(), MaxReplyBytes)) }
 	write, replyLimit, allowance, whole, echoes := r.Bool(), size(), size(), size(), r.Bool()
 	spread := cluster.Millis(r.Uint()) + nodeSpread
 	m, err := decodeImage(args[3], spread)
 	if err != nil || r.Err() != nil {
-		return errMalformed
+		return ErrMalformed
 	}
 	if same, err := versions.hold(x, false); err != nil {
 		return err
@@ -91,7 +91,7 @@ func (m *image) gaps(room int) (gaps []Gap) {
 
 // beside reads the rows of the shard at which commands run, and gathers them for an image.
 type beside struct {
-	x     *request
+	x     *Request
 	call  *eval.Call
 	image *image
 	// fetched has the keys whose versions the transaction knows. Unfetched has the collections of any others that were read.

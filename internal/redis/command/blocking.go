@@ -65,12 +65,12 @@ func (s *Spec) Block(args Args) (*Block, error) {
 func (s *Spec) MayBlock() bool { return s.block != nil }
 
 // ready is "_ready command...", the body of a watch.
-func ready(x *request, args Args) error {
+func ready(x *Request, args Args) error {
 	start := len(x.Out)
 	if Is(args[1], "_ready") {
-		return errMalformed
+		return ErrMalformed
 	}
-	x.answer(lookup(args[1]), args[1:])
+	x.answer(LookupAny(args[1]), args[1:])
 	if v, err := Reply(x.Out[start:]); err != nil {
 		x.Ready = wire.MaxTakes
 	} else {
@@ -81,14 +81,14 @@ func ready(x *request, args Args) error {
 }
 
 // countOfType is "_members key type". A key of another type has none, and so wakes nobody.
-func countOfType(x *request, args Args) error {
+func countOfType(x *Request, args Args) error {
 	h, err := x.Load(args[1])
 	if err != nil {
 		return err
 	} else if !h.Exists() || !Is(args[2], h.Kind.String()) {
-		return x.integer(0)
+		return x.Integer(0)
 	}
-	return x.integer(int64(x.CollectionOf(&h, h.Kind.Family()).Len()))
+	return x.Integer(int64(x.CollectionOf(&h, h.Kind.Family()).Len()))
 }
 
 func blockOn(family keyspace.Kind, keys Args, timeout []byte, takes int64) (*Block, error) {
@@ -171,9 +171,9 @@ func timeoutOf(millis int64) (time.Duration, error) {
 }
 
 // unblocked adapts a command that may block, which is checked as its gateway would check it.
-func unblocked(run func(*request, Args) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
-		if _, err := lookup(args[0]).Block(args); err != nil {
+func unblocked(run func(*Request, Args) error) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
+		if _, err := LookupAny(args[0]).Block(args); err != nil {
 			return err
 		}
 		return run(x, args)
@@ -181,13 +181,13 @@ func unblocked(run func(*request, Args) error) func(*request, Args) error {
 }
 
 // blockingPop returns BLPOP, BRPOP, BZPOPMIN or BZPOPMAX.
-func blockingPop(family keyspace.Kind, fromLast bool) func(*request, Args) error {
-	return unblocked(removal(func(x *request, args Args) error {
+func blockingPop(family keyspace.Kind, fromLast bool) func(*Request, Args) error {
+	return unblocked(Removal(func(x *Request, args Args) error {
 		return popFirst(x, family, args[1:len(args)-1], func(c *keyspace.Collection) {
 			for _, item := range c.Pop(1, fromLast) {
 				if family == keyspace.ListKind {
 					x.Out = resp.AppendBulk(resp.AppendArray(x.Out, 2), c.Name)
-					_ = x.bulk(item)
+					_ = x.Bulk(item)
 				} else {
 					x.Out = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(x.Out, 3), c.Name), item[keyspace.ScoreLen:])
 					_ = x.double(keyspace.ScoreOf(item).Float())
@@ -198,7 +198,7 @@ func blockingPop(family keyspace.Kind, fromLast bool) func(*request, Args) error
 }
 
 // blockingMultiPop returns BLMPOP or BZMPOP.
-func blockingMultiPop(family keyspace.Kind) func(*request, Args) error {
-	run := removal(multiPop(family))
-	return unblocked(func(x *request, args Args) error { return run(x, args[1:]) })
+func blockingMultiPop(family keyspace.Kind) func(*Request, Args) error {
+	run := Removal(multiPop(family))
+	return unblocked(func(x *Request, args Args) error { return run(x, args[1:]) })
 }

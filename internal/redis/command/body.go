@@ -103,18 +103,18 @@ func ShortCommand(body []byte, args Args) Args {
 	return args
 }
 
-// readArgs reads what Append wrote, reusing the memory of args.
-func readArgs(r *codec.Reader, args Args) (Args, error) {
+// ReadArgs reads what Append wrote, reusing the memory of args.
+func ReadArgs(r *codec.Reader, args Args) (Args, error) {
 	n := r.Count(1)
 	if n == 0 || n > MaxArgs+4 { // a transaction and a database each add two words
-		return args[:0], errMalformed
+		return args[:0], ErrMalformed
 	}
 	args = slices.Grow(args[:0], n)
 	for range n {
 		args = append(args, r.Bytes())
 	}
 	if r.Err() != nil {
-		return args, errMalformed
+		return args, ErrMalformed
 	}
 	return args, nil
 }

@@ -64,8 +64,8 @@ func (t Topic) Exchanges() (hashes []uint64) {
 }
 
 // publish returns PUBLISH or SPUBLISH.
-func publish(kind TopicKind) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func publish(kind TopicKind) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		tag := args[1]
 		if kind == Channel {
 			tag = exchangeOf(tag)[0]
@@ -77,7 +77,7 @@ func publish(kind TopicKind) func(*request, Args) error {
 		if err := e.notePublication(); err != nil {
 			return err
 		}
-		_ = x.integer(e.publish(Message{Kind: kind, Channel: args[1], Payload: args[2], Turn: lookup(args[0]).turnIn(args)}, true))
+		_ = x.Integer(e.publish(Message{Kind: kind, Channel: args[1], Payload: args[2], Turn: LookupAny(args[0]).turnIn(args)}, true))
 		return e.commit()
 	}
 }
@@ -142,15 +142,15 @@ func inParallel(n int, do func(i int) error) error {
 }
 
 // countAudience is "_audience tag kind channel".
-func countAudience(x *request, args Args) error {
+func countAudience(x *Request, args Args) error {
 	e := openExchange(x, cluster.Hash(args[1]))
 	a, _ := e.channels.Get(slices.Concat(args[2], args[3]))
-	_ = x.integer(e.countSurely(a))
+	_ = x.Integer(e.countSurely(a))
 	return cmp.Or(e.err, e.channels.Err())
 }
 
 // listTopics is "_topics tag kind pattern [all]". An exchange has its share of a reply, or all of one.
-func listTopics(x *request, args Args) error {
+func listTopics(x *Request, args Args) error {
 	e := openExchange(x, cluster.Hash(args[1]))
 	var names Args
 	var audiences []audience

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
@@ -286,7 +287,7 @@ func TestARestoreInPiecesCanRepeatItsLastCall(t *testing.T) {
 		want = append(want, nth(i))
 		piece := []command.Entry{{Kind: command.ListEntry, Name: []byte("l"), Values: command.Words(nth(i)), Offset: i, More: i < 3}}
 		for range 2 {
-			if _, err := s.keyspace().Restore(cluster.AllHashes, piece, command.Load{Overwrite: true}); err != nil {
+			if _, err := ingest.Restore(s.keyspace(), cluster.AllHashes, piece, ingest.Load{Overwrite: true}); err != nil {
 				t.Fatal(err)
 			}
 			s.expect(strconv.Itoa(i/3), "exists", "l")
@@ -296,7 +297,7 @@ func TestARestoreInPiecesCanRepeatItsLastCall(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 	gap := []command.Entry{{Kind: command.SetEntry, Name: []byte("s"), Values: command.Words("m"), Offset: 1}}
-	if _, err := s.keyspace().Restore(cluster.AllHashes, gap, command.Load{Overwrite: true}); err == nil || s.do("exists", "s") != "0" {
+	if _, err := ingest.Restore(s.keyspace(), cluster.AllHashes, gap, ingest.Load{Overwrite: true}); err == nil || s.do("exists", "s") != "0" {
 		t.Errorf("a key without its first entry: %v", err)
 	}
 }

@@ -110,9 +110,9 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 }
 
 // compute runs commands on the image, and replies with what Computed reads. If they miss a row, that is whatever lacks returns.
-func (m *image) compute(x *request, write bool, replyLimit int, commands []byte, lacks func() []byte) error {
+func (m *image) compute(x *Request, write bool, replyLimit int, commands []byte, lacks func() []byte) error {
 	if x.sharing != nil {
-		return errMalformed
+		return ErrMalformed
 	}
 	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Notify: m.notify, Clock: x.Clock, Lane: x.Lane}
 	earliest := m.setTimes()
@@ -131,7 +131,7 @@ func (m *image) compute(x *request, write bool, replyLimit int, commands []byte,
 	case len(m.misses) > 0:
 		result := lacks()
 		x.Refused = nil // it ran on rows that are not there
-		return x.bulk(result)
+		return x.Bulk(result)
 	case err != nil:
 		return err
 	}
@@ -143,11 +143,11 @@ func (m *image) compute(x *request, write bool, replyLimit int, commands []byte,
 	for _, hash := range slices.Sorted(maps.Keys(m.shifts)) {
 		result = codec.AppendUints(result, hash, codec.Signed(int64(m.shifts[hash])))
 	}
-	return x.bulk(result)
+	return x.Bulk(result)
 }
 
 // command runs one command on the image. Rows that seem to be missing can look like damage that no command expects.
-func (m *image) command(x *request, spec *Spec, args Args) (err error) {
+func (m *image) command(x *Request, spec *Spec, args Args) (err error) {
 	defer func() {
 		if (len(m.misses) > 0 || x.Unfinished) && recover() != nil {
 			err = keyspace.ErrBadRow
@@ -162,7 +162,7 @@ func (m *image) command(x *request, spec *Spec, args Args) (err error) {
 }
 
 // run runs commands on the image, in a call of their own, and appends their replies.
-func (m *image) run(x *request, on *eval.Call, replyLimit int, commands []byte) (changes []ShardChanges, err error) {
+func (m *image) run(x *Request, on *eval.Call, replyLimit int, commands []byte) (changes []ShardChanges, err error) {
 	defer func(outer *eval.Call) {
 		x.Call = outer
 		x.share(nil)

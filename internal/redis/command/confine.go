@@ -90,7 +90,7 @@ func (k *knownRights) open(script []byte) (rights *Rights, source []byte, err er
 	} else if rights = (*k)[string(header)]; rights != nil {
 		return rights, source, nil
 	} else if len(header) > 2*MaxRulesBytes {
-		return nil, nil, errMalformed
+		return nil, nil, ErrMalformed
 	}
 	var rules Rules
 	user, words, _ := strings.Cut(string(header[len(rightsMark):]), " ")
@@ -100,7 +100,7 @@ func (k *knownRights) open(script []byte) (rights *Rights, source []byte, err er
 		}
 	}
 	if rights, err = rules.Of(user); err != nil {
-		return nil, nil, errMalformed
+		return nil, nil, ErrMalformed
 	}
 	if len(*k)%maxKnownRights == 0 {
 		*k = knownRights{}

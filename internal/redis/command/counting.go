@@ -20,19 +20,19 @@ const errUncounted resp.Error = "NOTAPPLIED subscribers cannot be counted until 
 func overdueAt(expiry cluster.Millis) cluster.Millis { return expiry.Add(countedLife - bellLife) }
 
 // excused reports whether a bell with some expiry has become overdue during an outage.
-func excused(x *request, expiry cluster.Millis) bool {
+func excused(x *Request, expiry cluster.Millis) bool {
 	return x.OutageSince != 0 && x.OutageSince < overdueAt(expiry) && overdueAt(expiry) <= x.Now
 }
 
 // noteDeath has a write store that verdict, which a new replica could not reach.
-func (b *bell) noteDeath(x *request) {
+func (b *bell) noteDeath(x *Request) {
 	if x.Writable && b.Exists() && !b.dead && overdueAt(b.Expiry) <= x.Now && !excused(x, b.Expiry) {
 		b.dead, b.changed = true, true
 	}
 }
 
 // moveAlarm is for a bell that is about to get another expiry. Its alarm has the sweep note a death that no other write meets.
-func (b *bell) moveAlarm(x *request, expiry cluster.Millis) {
+func (b *bell) moveAlarm(x *Request, expiry cluster.Millis) {
 	row := b.AppendKey(nil)
 	if b.Exists() {
 		removeAlarm(x, alarmHead(x, overdueAt(b.Expiry), keyspace.OwnerID{}, row))
@@ -43,7 +43,7 @@ func (b *bell) moveAlarm(x *request, expiry cluster.Millis) {
 }
 
 // judgeBell is for a bell whose alarm is due. One that an outage excuses is judged again later.
-func judgeBell(x *request, h *keyspace.Head) {
+func judgeBell(x *Request, h *keyspace.Head) {
 	e := exchange{x: x, hash: h.Hash}
 	b := e.bellOf(Listener(binary.BigEndian.Uint64(h.Name[2:])))
 	if e.saveBells(); e.err == nil && b.Exists() && !b.dead && excused(x, b.Expiry) {
@@ -79,7 +79,7 @@ func (e *exchange) countSurely(a audience) int64 {
 }
 
 // excusedRow returns nil, unless a head is an excused bell. An image knows of no outage, so it gets a row that still counts for a while.
-func excusedRow(x *request, h *keyspace.Head) []byte {
+func excusedRow(x *Request, h *keyspace.Head) []byte {
 	if !h.Exists() || !isBell(h) || !excused(x, h.Expiry) || bellIn(*h).dead {
 		return nil
 	}

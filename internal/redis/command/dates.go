@@ -37,7 +37,7 @@ func shifting(by cluster.Millis, emit func(*Entry) error) func(*Entry) error {
 // LeadArgs is a read that replies with the shard's eval.Call.Lead.
 func LeadArgs() Args { return Args{[]byte("_lead")} }
 
-func tellLead(x *request, _ Args) error { return x.integer(int64(x.Lead)) }
+func tellLead(x *Request, _ Args) error { return x.Integer(int64(x.Lead)) }
 
 // An image may span cells, whose running times can differ by any amount. A shard has the first one's scale if it has the same lead,
 // and a time that differs by no more than the fetching took. Those share the image's own time, which is the latest of theirs. Any other keeps its own.
@@ -119,7 +119,7 @@ func (m *image) Enter(hash uint64) (now, lead cluster.Millis, apart bool) {
 func (m *image) Shift() cluster.Millis { return m.shift }
 
 // copyAcross copies a stream, or a hash with expiring fields, to a shard whose time is so far ahead.
-func copyAcross(x *request, c *keyspace.Collection, to *keyspace.Head, by cluster.Millis) error {
+func copyAcross(x *Request, c *keyspace.Collection, to *keyspace.Head, by cluster.Millis) error {
 	var whole Entry
 	err := exportTo(x, c, newEntryWriter(c, shifting(by, func(e *Entry) error {
 		whole.Kind, whole.Expiry, whole.Values = e.Kind, e.Expiry, append(whole.Values, e.Values...)

@@ -57,7 +57,7 @@ func shownPayload(token *keyspace.Head) []byte {
 }
 
 // doubtTokens puts those among a transaction's changes in doubt, if its shard does so with new ones.
-func (s *staged) doubtTokens(x *request) error {
+func (s *staged) doubtTokens(x *Request) error {
 	for i := range s.changes {
 		c := &s.changes[i]
 		if h := keyspace.ParseHead(c.Key); !isClientsToken(&h) || c.Value == nil {
@@ -89,7 +89,7 @@ func (k Keyspace) askTokens(name string, shard cluster.HashRange, within rows.Sp
 }
 
 // doubtStep is "_doubt from to job".
-func doubtStep(x *request, args Args) error {
+func doubtStep(x *Request, args Args) error {
 	return rewriteTokens(x, args, func(payload []byte, job uint64) []byte {
 		if bytes.HasPrefix(payload, withheld(payload, job)) {
 			return payload
@@ -99,11 +99,11 @@ func doubtStep(x *request, args Args) error {
 }
 
 // vouchStep is "_vouch from to job".
-func vouchStep(x *request, args Args) error {
+func vouchStep(x *Request, args Args) error {
 	return rewriteTokens(x, args, func(payload []byte, job uint64) []byte { return bytes.TrimPrefix(payload, withheld(payload, job)) })
 }
 
-func rewriteTokens(x *request, args Args, rewrite func(payload []byte, job uint64) []byte) error {
+func rewriteTokens(x *Request, args Args, rewrite func(payload []byte, job uint64) []byte) error {
 	r := codec.NewReader(args[3])
 	job := r.Uint()
 	var tokens []keyspace.Head
@@ -123,5 +123,5 @@ func rewriteTokens(x *request, args Args, rewrite func(payload []byte, job uint6
 		}
 		x.Save(&tokens[i])
 	}
-	return x.bulk(next)
+	return x.Bulk(next)
 }

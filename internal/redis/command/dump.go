@@ -94,7 +94,7 @@ func (g *Gauge) Add(t rdb.Type, m rdb.Member) error {
 	return nil
 }
 
-func dump(x *request, args Args) error {
+func dump(x *Request, args Args) error {
 	h, err := x.Load(args[1])
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func dump(x *request, args Args) error {
 	if err != nil {
 		return err
 	}
-	return x.bulk(rdb.FinishPayload(payload))
+	return x.Bulk(rdb.FinishPayload(payload))
 }
 
 const (
@@ -162,7 +162,7 @@ func parseRestoreOptions(rest Args) (replace, absolute bool, err error) {
 }
 
 // restoreKey is RESTORE.
-func restoreKey(x *request, args Args) error {
+func restoreKey(x *Request, args Args) error {
 	replace, absolute, err := parseRestoreOptions(args[4:])
 	if err != nil {
 		return err
@@ -196,18 +196,18 @@ func restoreKey(x *request, args Args) error {
 			}
 			x.Undo(before)
 			x.SaveUntil(&h, expiry)
-			return x.ok()
+			return x.OK()
 		}
 		e.Expiry = expiry
 	}
 	if err := x.saveEntry(&h, &e); err != nil {
 		return err
 	}
-	return x.ok()
+	return x.OK()
 }
 
 // unpack reads a payload into an entry without a name.
-func (x *request) unpack(payload []byte) (e Entry, err error) {
+func (x *Request) unpack(payload []byte) (e Entry, err error) {
 	if len(payload) > inlinePayloadBytes && x.Lane == eval.Inline {
 		return e, x.NeedLane(eval.Light)
 	}

@@ -110,13 +110,13 @@ func (k Keyspace) setShard(shard cluster.Range, kinds EventKinds) error {
 }
 
 // tellEventKinds is "_notifying".
-func tellEventKinds(x *request, _ Args) error { return x.integer(int64(x.Notify)) }
+func tellEventKinds(x *Request, _ Args) error { return x.Integer(int64(x.Notify)) }
 
 // setEventKinds is "_notify kinds exchange".
-func setEventKinds(x *request, args Args) error {
+func setEventKinds(x *Request, args Args) error {
 	kinds, err := parseInt(args[1])
 	x.Notifying = EventKinds(kinds).through(args[2])
-	return cmp.Or(err, beginArming(x, EventKinds(kinds)&^EventKinds(x.Notify)), x.ok())
+	return cmp.Or(err, BeginArming(x, EventKinds(kinds)&^EventKinds(x.Notify)), x.OK())
 }
 
 // SettingOf returns what SetEventKinds leaves in the shards of some root.

@@ -108,7 +108,7 @@ func readLogged(element []byte) logged {
 
 // exchange is one that a command has opened. Its changes count once commit is called.
 type exchange struct {
-	x             *request
+	x             *Request
 	hash          uint64
 	channels, log *keyspace.Collection
 	patterns      keyspace.Head
@@ -137,7 +137,7 @@ func bellIn(h keyspace.Head) *bell {
 
 func isBell(h *keyspace.Head) bool { return h.InExchange() && h.Name[1] == ofBell }
 
-func openExchange(x *request, hash uint64) *exchange {
+func openExchange(x *Request, hash uint64) *exchange {
 	e := &exchange{x: x, hash: hash}
 	e.channels, e.log, e.patterns = x.CollectionOf(new(e.load(ofChannels)), keyspace.HashKind), x.CollectionOf(new(e.load(ofLog)), keyspace.ListKind), e.load(ofPatterns)
 	return e

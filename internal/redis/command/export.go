@@ -53,7 +53,7 @@ func (w *entryWriter) checkWhole() error {
 }
 
 // exportTo gives all of a collection's members to a writer. Rest is called after each.
-func exportTo(x *request, c *keyspace.Collection, w *entryWriter, rest func()) (err error) {
+func exportTo(x *Request, c *keyspace.Collection, w *entryWriter, rest func()) (err error) {
 	add := func(_ uint32, name, value []byte) bool {
 		var expiry keyspace.Score
 		if c.Kind == keyspace.TimedHash {
@@ -138,7 +138,7 @@ func (e *Exporter) addHead(h *keyspace.Head, ifString EntryKind, value []byte) e
 		return e.Emit(&Entry{Kind: ifString, DB: DB(h.DB), Name: h.Name, Expiry: keyspace.Shifted(h.Expiry, e.Lead), Values: [][]byte{h.Payload}, Total: 1})
 	}
 	h.Name, h.Payload = bytes.Clone(h.Name), bytes.Clone(h.Payload)
-	x := &request{Access: keyspace.Access{Call: &eval.Call{Lane: eval.Large}}} // at time zero, nothing has expired
+	x := &Request{Access: keyspace.Access{Call: &eval.Call{Lane: eval.Large}}} // at time zero, nothing has expired
 	c := x.CollectionOf(h, h.Kind.Family())
 	a := &awaited{c, newEntryWriter(c, shifting(e.Lead, e.Emit)), c.AllRows()}
 	if a.left == 0 {

@@ -33,9 +33,9 @@ func (s *Share) Fetch(keyRows [][]byte, along int) {
 }
 
 // fetchKeys is "_fetch rows along".
-func fetchKeys(x *request, args Args) error {
+func fetchKeys(x *Request, args Args) error {
 	if x.sharing == nil {
-		return errMalformed
+		return ErrMalformed
 	}
 	along, limited := resp.ParseInt(args[2])
 	if x.sharing.fetched = true; !limited {
@@ -51,7 +51,7 @@ func fetchKeys(x *request, args Args) error {
 	for r := codec.NewReader(args[1]); r.More(); {
 		row := r.Bytes()
 		if len(row) < keyspace.NameOffset {
-			return errMalformed
+			return ErrMalformed
 		}
 		h, err := x.LoadHead(keyspace.ParseHead(row))
 		if err == nil {
@@ -74,7 +74,7 @@ func fetchKeys(x *request, args Args) error {
 			return err
 		}
 	}
-	return x.bulk(p.encoded)
+	return x.Bulk(p.encoded)
 }
 
 // Fetched is the reply to a Fetch, in its parts.
@@ -110,7 +110,7 @@ func ParseFetched(image []byte) (f Fetched) {
 
 // piece is the part of an image that one request hands out.
 type piece struct {
-	x       *request
+	x       *Request
 	encoded []byte
 }
 

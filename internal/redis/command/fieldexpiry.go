@@ -53,7 +53,7 @@ func fieldExpiry(c *keyspace.Collection, field []byte) (at cluster.Millis, exist
 }
 
 // expireField gives a field that exists an expiry, or removes it if that time has come.
-func expireField(x *request, c *keyspace.Collection, field []byte, at cluster.Millis) (reply int64, err error) {
+func expireField(x *Request, c *keyspace.Collection, field []byte, at cluster.Millis) (reply int64, err error) {
 	if at <= x.LapsedUntil() {
 		c.Drop(field)
 		return replyDeleted, nil
@@ -63,7 +63,7 @@ func expireField(x *request, c *keyspace.Collection, field []byte, at cluster.Mi
 }
 
 // parseFieldTime reads a field's lifetime, which unlike a key's may not be negative.
-func (x *request) parseFieldTime(name string, arg []byte, unit timeUnit) (cluster.Millis, error) {
+func (x *Request) parseFieldTime(name string, arg []byte, unit timeUnit) (cluster.Millis, error) {
 	n, err := parseInt(arg)
 	at, ok := x.expiryOf(n, unit)
 	if err == nil && (!ok || n < 0) {
@@ -72,8 +72,8 @@ func (x *request) parseFieldTime(name string, arg []byte, unit timeUnit) (cluste
 	return at, err
 }
 
-func hexpire(name string, unit timeUnit) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func hexpire(name string, unit timeUnit) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		options, after, err := cutFields(args[3:])
 		if err != nil {
 			return err
@@ -98,7 +98,7 @@ func hexpire(name string, unit timeUnit) func(*request, Args) error {
 				} else if condition.allows(old, at) {
 					reply, err = expireField(x, c, field, at)
 				}
-				_ = x.integer(reply)
+				_ = x.Integer(reply)
 				return err
 			})
 		})
@@ -107,8 +107,8 @@ func hexpire(name string, unit timeUnit) func(*request, Args) error {
 
 // onFields adapts a command of the form "key FIELDS n field...". It replies for
 // the fields that have no expiry, and asks answer about the others.
-func onFields(mismatch error, answer func(x *request, c *keyspace.Collection, field []byte, at cluster.Millis) int64) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func onFields(mismatch error, answer func(x *Request, c *keyspace.Collection, field []byte, at cluster.Millis) int64) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		fields, err := parseFields(args[3:], 1, mismatch)
 		if err != nil {
 			return err
@@ -117,24 +117,24 @@ func onFields(mismatch error, answer func(x *request, c *keyspace.Collection, fi
 			return x.eachName(fields, func(field []byte) error {
 				switch at, exists := fieldExpiry(c, field); {
 				case !exists:
-					return x.integer(replyAbsent)
+					return x.Integer(replyAbsent)
 				case at == 0:
-					return x.integer(replyForever)
+					return x.Integer(replyForever)
 				default:
-					return x.integer(answer(x, c, field, at))
+					return x.Integer(answer(x, c, field, at))
 				}
 			})
 		})
 	}
 }
 
-func httl(unit timeUnit) func(*request, Args) error {
-	return onFields(ErrSyntax, func(x *request, _ *keyspace.Collection, _ []byte, at cluster.Millis) int64 {
+func httl(unit timeUnit) func(*Request, Args) error {
+	return onFields(ErrSyntax, func(x *Request, _ *keyspace.Collection, _ []byte, at cluster.Millis) int64 {
 		return x.spell(at, unit)
 	})
 }
 
-func hpersist(_ *request, c *keyspace.Collection, field []byte, _ cluster.Millis) int64 {
+func hpersist(_ *Request, c *keyspace.Collection, field []byte, _ cluster.Millis) int64 {
 	c.Unscore(field)
 	return replyChanged
 }
@@ -161,7 +161,7 @@ func parseFieldOptions(args Args, allowed []string, step int) (o fieldOptions, e
 }
 
 // retime returns what gives a field the lifetime that the options name, or else the default.
-func (o *fieldOptions) retime(x *request, c *keyspace.Collection, name, byDefault string) (func(field []byte) error, error) {
+func (o *fieldOptions) retime(x *Request, c *keyspace.Collection, name, byDefault string) (func(field []byte) error, error) {
 	if o.time != nil {
 		at, err := x.parseFieldTime(name, o.time, timeUnits[o.lifetime])
 		o.over = at <= x.LapsedUntil()
@@ -179,7 +179,7 @@ func (o *fieldOptions) retime(x *request, c *keyspace.Collection, name, byDefaul
 	}, nil
 }
 
-func hgetex(x *request, args Args) error {
+func hgetex(x *Request, args Args) error {
 	o, err := parseFieldOptions(args, getexWords, 1)
 	if err != nil {
 		return err
@@ -199,14 +199,14 @@ func hgetex(x *request, args Args) error {
 	})
 }
 
-func hsetex(x *request, args Args) error {
+func hsetex(x *Request, args Args) error {
 	o, err := parseFieldOptions(args, hsetexWords, 2)
 	if err != nil {
 		return err
 	}
 	return x.With(args[1], keyspace.HashKind, func(c *keyspace.Collection) error {
 		if (o.condition == "nx" && c.Exists()) || (o.condition == "xx" && !c.Exists()) {
-			return x.integer(0)
+			return x.Integer(0)
 		}
 		retime, err := o.retime(x, c, "hsetex", "persist")
 		if err != nil {
@@ -214,7 +214,7 @@ func hsetex(x *request, args Args) error {
 		}
 		for i := 0; i < len(o.fields) && o.fieldCondition != "" && x.Exceeded() == nil; i += 2 {
 			if _, exists := c.Get(o.fields[i]); exists != (o.fieldCondition == "fxx") {
-				return x.integer(0)
+				return x.Integer(0)
 			}
 		}
 		for pair := range slices.Chunk(o.fields, 2) {
@@ -228,6 +228,6 @@ func hsetex(x *request, args Args) error {
 				return err
 			}
 		}
-		return x.integer(1)
+		return x.Integer(1)
 	})
 }

@@ -61,7 +61,7 @@ func matchByte(p []byte, b byte) (rest []byte, ok bool) {
 }
 
 // match is Match, counted as work.
-func (x *request) match(pattern, text []byte) bool {
+func (x *Request) match(pattern, text []byte) bool {
 	x.Work += len(pattern) * len(text) / keyspace.WorkBytes
 	return Match(pattern, text)
 }

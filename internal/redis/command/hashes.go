@@ -8,8 +8,8 @@ import (
 )
 
 // setFields returns HSET, or HMSET.
-func setFields(name string) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func setFields(name string) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		if len(args)%2 != 0 {
 			return ArityError(name)
 		}
@@ -24,14 +24,14 @@ func setFields(name string) func(*request, Args) error {
 				c.Unscore(args[i])
 			}
 			if name == "hmset" {
-				return x.ok()
+				return x.OK()
 			}
-			return x.integer(added)
+			return x.Integer(added)
 		})
 	}
 }
 
-func hsetnx(x *request, c *keyspace.Collection, args Args) (err error) {
+func hsetnx(x *Request, c *keyspace.Collection, args Args) (err error) {
 	_, exists := c.Get(args[2])
 	if !exists {
 		_, err = c.Set(args[2], args[3])
@@ -40,20 +40,20 @@ func hsetnx(x *request, c *keyspace.Collection, args Args) (err error) {
 	return err
 }
 
-func hget(x *request, c *keyspace.Collection, args Args) error { return x.bulkOrNull(c.Get(args[2])) }
+func hget(x *Request, c *keyspace.Collection, args Args) error { return x.bulkOrNull(c.Get(args[2])) }
 
-func hstrlen(x *request, c *keyspace.Collection, args Args) error {
+func hstrlen(x *Request, c *keyspace.Collection, args Args) error {
 	value, _ := c.Get(args[2])
-	return x.integer(int64(len(value)))
+	return x.Integer(int64(len(value)))
 }
 
-func hmget(x *request, c *keyspace.Collection, args Args) error {
+func hmget(x *Request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(field []byte) error { return x.bulkOrNull(c.Get(field)) })
 }
 
 // hlist returns HKEYS, HVALS or HGETALL.
-func hlist(names, values bool) func(*request, Args) error {
-	return onCollection(keyspace.HashKind, func(x *request, c *keyspace.Collection, _ Args) error {
+func hlist(names, values bool) func(*Request, Args) error {
+	return onCollection(keyspace.HashKind, func(x *Request, c *keyspace.Collection, _ Args) error {
 		if names && values {
 			x.Out = x.proto.AppendMap(x.Out, c.Len())
 		} else {
@@ -72,7 +72,7 @@ func hlist(names, values bool) func(*request, Args) error {
 	})
 }
 
-func hincrby(x *request, args Args) error {
+func hincrby(x *Request, args Args) error {
 	by, err := parseInt(args[3])
 	if err != nil {
 		return err
@@ -83,12 +83,12 @@ func hincrby(x *request, args Args) error {
 		if err == nil {
 			_, err = c.Set(args[2], strconv.AppendInt(nil, sum, 10))
 		}
-		_ = x.integer(sum)
+		_ = x.Integer(sum)
 		return err
 	})
 }
 
-func hincrbyfloat(x *request, args Args) error {
+func hincrbyfloat(x *Request, args Args) error {
 	by, ok := parseFloat(args[3])
 	if !ok {
 		return errNotFloat
@@ -102,12 +102,12 @@ func hincrbyfloat(x *request, args Args) error {
 		if err == nil {
 			_, err = c.Set(args[2], sum)
 		}
-		_ = x.bulk(sum)
+		_ = x.Bulk(sum)
 		return err
 	})
 }
 
-func hgetdel(x *request, args Args) error {
+func hgetdel(x *Request, args Args) error {
 	fields, err := parseFields(args[3:], 1, errNumFields)
 	if err != nil {
 		return err

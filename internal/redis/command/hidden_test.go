@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -38,7 +39,7 @@ func TestOnlyACommitAppliesRowsAndOnlyAnOperatorFollows(t *testing.T) {
 	model, _ := s.Rows.Get(command.KeyRow(0, []byte("model")))
 	s.expect("-ERR", "_apply", string(stagedPut(command.KeyRow(0, []byte("k")), model.Value)))
 	s.expect("0", "exists", "k")
-	for _, args := range []command.Args{command.Author{}.SavePlan(nil), command.Author{}.Apply(nil), command.Author{}.Stamp(1), command.Author{}.Wipe(1, command.Wiped{Slots: new(command.SlotSet)}, nil)} {
+	for _, args := range []command.Args{ingest.Author{}.SavePlan(nil), ingest.Author{}.Apply(nil), ingest.Author{}.Stamp(1), ingest.Author{}.Wipe(1, ingest.Wiped{Slots: new(ingest.SlotSet)}, nil)} {
 		if reply := s.Evaluate(s.now, true, command.Body(args)); !strings.Contains(string(reply), "only an operator") {
 			t.Errorf("%s got %q", args[0], reply)
 		}

@@ -59,7 +59,7 @@ type horizon struct {
 	at, movedAt cluster.Millis
 }
 
-func loadHorizon(x *request) (horizon, error) {
+func loadHorizon(x *Request) (horizon, error) {
 	row, err := x.ShardRow(horizonName)
 	r := codec.NewReader(row.Payload)
 	return horizon{row, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}, err
@@ -68,7 +68,7 @@ func loadHorizon(x *request) (horizon, error) {
 func (z *horizon) mayMove(now cluster.Millis) bool { return now >= z.movedAt.Add(horizonStep) }
 
 // moveHorizon takes a step if one is due, for a sweep that has come to a dated token.
-func moveHorizon(x *request) {
+func moveHorizon(x *Request) {
 	z, err := loadHorizon(x)
 	if err != nil || !z.mayMove(x.Now) {
 		return
@@ -79,7 +79,7 @@ func moveHorizon(x *request) {
 }
 
 // awaitsHorizon reports whether a head is a dated token that the sweep can neither remove nor move the horizon for.
-func awaitsHorizon(x *request, h *keyspace.Head) bool {
+func awaitsHorizon(x *Request, h *keyspace.Head) bool {
 	if tokenBirth(h) == 0 {
 		return false
 	}
@@ -88,7 +88,7 @@ func awaitsHorizon(x *request, h *keyspace.Head) bool {
 }
 
 // findDated is Once.find for a dated token. On an image, the shard has admitted the token when it handed out its row.
-func findDated(x *request, token, key []byte) (keyspace.Head, error) {
+func findDated(x *Request, token, key []byte) (keyspace.Head, error) {
 	h, err := x.LoadHead(tokenHead(token, cluster.Hash(key)))
 	h.Record = h.Stored
 	if err != nil || x.image() != nil {
@@ -98,7 +98,7 @@ func findDated(x *request, token, key []byte) (keyspace.Head, error) {
 }
 
 // admitToken refuses the whole request if a head is a dated token whose record may have been swept.
-func admitToken(x *request, h *keyspace.Head) error {
+func admitToken(x *Request, h *keyspace.Head) error {
 	if tokenBirth(h) == 0 || h.Size > 0 {
 		return nil
 	}

@@ -150,7 +150,7 @@ func decodeImage(b []byte, spread cluster.Millis) (*image, error) {
 		}
 	}
 	if r.Err() != nil || len(m.shards) == 0 {
-		return nil, errMalformed
+		return nil, ErrMalformed
 	}
 	m.known = rows.Join(spans)
 	slices.Reverse(m.shards) // a shard that was asked again counts as it was last
@@ -238,7 +238,7 @@ func (m *image) ScanAll(span rows.Span, visit func(key, value []byte) bool) {
 }
 
 // image returns the one that the request runs on, or nil.
-func (x *request) image() *image {
+func (x *Request) image() *image {
 	if x.sharing == nil {
 		return nil
 	}

@@ -30,7 +30,7 @@ var (
 // embeddedBytes is the longest string that Redis calls embstr.
 const embeddedBytes = 44
 
-func object(x *request, args Args) error {
+func object(x *Request, args Args) error {
 	sub, err := Subcommand(args, objectArity)
 	if err != nil {
 		return err
@@ -42,9 +42,9 @@ func object(x *request, args Args) error {
 	case !h.Exists():
 		return x.null()
 	case sub == "refcount":
-		return x.integer(1)
+		return x.Integer(1)
 	case sub == "encoding":
-		return x.bulk([]byte(encodingOf(&h)))
+		return x.Bulk([]byte(encodingOf(&h)))
 	}
 	return Errorf("spotkv evicts nothing, and does not track when or how often a key is read")
 }
@@ -77,7 +77,7 @@ func storedBytes(h *keyspace.Head) int64 {
 	return int64(h.Size) + h.OwnedBytes()
 }
 
-func memory(x *request, args Args) error {
+func memory(x *Request, args Args) error {
 	if _, err := Subcommand(args, memoryArity); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func memory(x *request, args Args) error {
 	case !h.Exists():
 		return x.null()
 	}
-	return x.integer(storedBytes(&h))
+	return x.Integer(storedBytes(&h))
 }
 
 // savedReplicas is how many replicas beside one hold a write by the time it is acknowledged.
@@ -114,15 +114,15 @@ func checkTimeout(arg []byte) error {
 }
 
 // wait has nothing to wait for: its reply follows those of the connection's earlier writes.
-func wait(x *request, args Args) error {
+func wait(x *Request, args Args) error {
 	if _, err := parseInt(args[1]); err != nil {
 		return err
 	}
-	_ = x.integer(savedReplicas)
+	_ = x.Integer(savedReplicas)
 	return checkTimeout(args[2])
 }
 
-func waitAOF(x *request, args Args) error {
+func waitAOF(x *Request, args Args) error {
 	if _, err := parseIntIn(args[1], 0, 1); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ var (
 )
 
 // expiryOf reads a command's time. A lifetime of zero or less is over at once.
-func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
+func (x *Request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
 	at, ok = cluster.Millis(n*u.millis), n >= math.MinInt64/u.millis
 	if u.absolute {
 		return keyspace.Shifted(at, x.Ahead-x.Lead), ok && n <= math.MaxInt64/u.millis
@@ -34,7 +34,7 @@ func (x *request) expiryOf(n int64, u timeUnit) (at cluster.Millis, ok bool) {
 }
 
 // spell is the opposite of expiryOf, for an expiry that has yet to come.
-func (x *request) spell(at cluster.Millis, u timeUnit) int64 {
+func (x *Request) spell(at cluster.Millis, u timeUnit) int64 {
 	n := at - x.Now
 	if u.absolute {
 		n = keyspace.Shifted(at, x.Lead)
@@ -45,8 +45,8 @@ func (x *request) spell(at cluster.Millis, u timeUnit) int64 {
 func expireTimeError(name string) error { return Errorf("invalid expire time in '%s' command", name) }
 
 // onKey adapts a command whose first argument is a key of any type.
-func onKey(run func(*request, keyspace.Head) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func onKey(run func(*Request, keyspace.Head) error) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		h, err := x.Load(args[1])
 		if err != nil {
 			return err
@@ -56,8 +56,8 @@ func onKey(run func(*request, keyspace.Head) error) func(*request, Args) error {
 }
 
 // countKeys returns EXISTS, or DEL.
-func countKeys(remove bool) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func countKeys(remove bool) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		var n int64
 		for _, key := range args[1:] {
 			h, err := x.Load(key)
@@ -70,28 +70,28 @@ func countKeys(remove bool) func(*request, Args) error {
 				}
 			}
 		}
-		return x.integer(n)
+		return x.Integer(n)
 	}
 }
 
-func typeOf(x *request, h keyspace.Head) error {
+func typeOf(x *Request, h keyspace.Head) error {
 	x.Out = resp.AppendSimple(x.Out, h.Kind.String())
 	return nil
 }
 
-func ttl(unit timeUnit) func(*request, Args) error {
-	return onKey(func(x *request, h keyspace.Head) error {
+func ttl(unit timeUnit) func(*Request, Args) error {
+	return onKey(func(x *Request, h keyspace.Head) error {
 		switch {
 		case !h.Exists():
-			return x.integer(replyAbsent)
+			return x.Integer(replyAbsent)
 		case h.Expiry == 0:
-			return x.integer(replyForever)
+			return x.Integer(replyForever)
 		}
-		return x.integer(x.spell(h.Expiry, unit))
+		return x.Integer(x.spell(h.Expiry, unit))
 	})
 }
 
-func persist(x *request, h keyspace.Head) error {
+func persist(x *Request, h keyspace.Head) error {
 	expires := h.Exists() && h.Expiry != 0
 	if expires {
 		h.Expiry = 0
@@ -126,8 +126,8 @@ func (c expiryCondition) allows(old, at cluster.Millis) bool {
 	return !c.nx && (!c.gt || at > old) && (!c.lt || at < old)
 }
 
-func expire(name string, unit timeUnit) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func expire(name string, unit timeUnit) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		condition, err := parseExpiryCondition(args[3:])
 		if err != nil {
 			return err
@@ -145,21 +145,21 @@ func expire(name string, unit timeUnit) func(*request, Args) error {
 			return err
 		}
 		if !h.Exists() || !condition.allows(h.Expiry, at) {
-			return x.integer(0)
+			return x.Integer(0)
 		}
 		x.SaveUntil(&h, at)
-		return x.integer(1)
+		return x.Integer(1)
 	}
 }
 
-func rename(x *request, args Args) error {
+func rename(x *Request, args Args) error {
 	if _, err := x.move(args[1], args[2], true); err != nil {
 		return err
 	}
-	return x.ok()
+	return x.OK()
 }
 
-func renamenx(x *request, args Args) error {
+func renamenx(x *Request, args Args) error {
 	moved, err := x.move(args[1], args[2], false)
 	if err != nil {
 		return err
@@ -167,7 +167,7 @@ func renamenx(x *request, args Args) error {
 	return x.boolean(moved)
 }
 
-func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err error) {
+func (x *Request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err error) {
 	from, to, err := x.loadBoth(fromKey, x.DB, toKey)
 	switch {
 	case err != nil:
@@ -187,23 +187,23 @@ func (x *request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err e
 
 // The commands below have no key. Shards know them for the sake of transactions and scripts.
 
-func ping(x *request, args Args) error {
+func ping(x *Request, args Args) error {
 	switch len(args) {
 	case 1:
 		x.Out = resp.AppendSimple(x.Out, "PONG")
 		return nil
 	case 2:
-		return x.bulk(args[1])
+		return x.Bulk(args[1])
 	}
 	return ArityError("ping")
 }
 
-func echo(x *request, args Args) error { return x.bulk(args[1]) }
+func echo(x *Request, args Args) error { return x.Bulk(args[1]) }
 
-func acknowledge(x *request, _ Args) error { return x.ok() }
+func acknowledge(x *Request, _ Args) error { return x.OK() }
 
 // timeNow is TIME, which stands still during a script, as in Valkey.
-func timeNow(x *request, _ Args) error {
+func timeNow(x *Request, _ Args) error {
 	x.ToldTime = true
 	m, lead := x.image(), x.Lead
 	if m != nil {
@@ -223,10 +223,10 @@ func timeNow(x *request, _ Args) error {
 	return nil
 }
 
-// removal adapts a command that only removes members. It may still add bytes, as
+// Removal adapts a command that only removes members. It may still add bytes, as
 // when a longer member becomes the first of a node, but a full machine must take it.
-func removal(run func(*request, Args) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func Removal(run func(*Request, Args) error) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		before, stored := x.AddedBytes-x.ExcusedBytes, x.StoredBytes
 		err := run(x, args)
 		x.ExcusedBytes, x.StoredBytes = max(x.ExcusedBytes, x.AddedBytes-before), stored
@@ -235,8 +235,8 @@ func removal(run func(*request, Args) error) func(*request, Args) error {
 }
 
 // retiming adapts a command that sets the lifetimes of fields. With one that has passed it is a removal.
-func retiming(run func(*request, Args) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func retiming(run func(*Request, Args) error) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		added, stored := x.AddedBytes, x.StoredBytes
 		err := run(x, args)
 		if x.AddedBytes < added {

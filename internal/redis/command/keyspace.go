@@ -254,7 +254,7 @@ func (k Keyspace) flush(options ...[]byte) error {
 	}
 	var first cluster.HashRange
 	rest, err := throughSplits(func() ([]byte, error) {
-		first = k.Map().At(noteHash).HashRange
+		first = k.Map().At(cluster.Hash([]byte(keyspace.NoteName))).HashRange
 		return step(first, nil)
 	})
 	if err != nil {

@@ -23,11 +23,13 @@ const (
 	DoubtTerm = 4 * LeaseTerm
 
 	// ErrNoLease refuses a write or a renewal. The restore must take a new lease.
-	ErrNoLease    resp.Error = "ERR the restore has no lease on this shard"
-	errOldRestore resp.Error = "ERR this program is too old to restore or import into this cluster: use the release that the nodes run"
+	ErrNoLease resp.Error = "ERR the restore has no lease on this shard"
 )
 
 var leasesName = []byte{keyspace.OfNote, 'l'}
+
+// Kin names the runs that replace each other. It is not zero.
+type Kin uint64
 
 // Lease is one run's right to write keys.
 type Lease struct {
@@ -68,14 +70,14 @@ type heldLease struct {
 
 // leases is a request's copy of its shard's row of them.
 type leases struct {
-	x    *request
+	x    *Request
 	row  keyspace.Head
 	held []heldLease
 	// alone is a job, or zero.
 	alone uint64
 }
 
-func loadLeases(x *request) (l leases, err error) {
+func loadLeases(x *Request) (l leases, err error) {
 	l.x = x
 	if l.row, err = x.ShardRow(leasesName); err != nil || !l.row.Exists() {
 		return l, err
@@ -86,7 +88,7 @@ func loadLeases(x *request) (l leases, err error) {
 			l.held = append(l.held, h)
 		}
 	}
-	return l, malformedIf(r.Err())
+	return l, MalformedIf(r.Err())
 }
 
 func (l *leases) store() {
@@ -97,7 +99,7 @@ func (l *leases) store() {
 	if l.alone == 0 && len(l.held) == 0 {
 		l.x.SaveUntil(&l.row, 0)
 	} else {
-		l.x.SaveUntil(&l.row, l.x.Now.Add(markLife))
+		l.x.SaveUntil(&l.row, l.x.Now.Add(MarkLife))
 	}
 }
 
@@ -113,13 +115,13 @@ func (l *leases) admit(id uint64) error {
 	return nil
 }
 
-// settleLoad ends a request of a restore, which has written something or not, and has kept a key or not.
-func settleLoad(x *request, how *Load, wrote, kept bool) error {
-	l, err := loadLeases(x)
-	if err == nil && wrote && how.Lease != 0 {
-		err = l.admit(how.Lease)
+// Settle ends a request of a restore, which has written something or not, and has kept a key or not. It fails a write without its lease.
+func (r *Restorer) Settle(wrote, kept bool) error {
+	l, err := loadLeases(r.x)
+	if err == nil && wrote && r.Lease != 0 {
+		err = l.admit(r.Lease)
 	}
-	if err == nil && kept && l.alone != 0 && l.alone == how.Stream.Job {
+	if err == nil && kept && l.alone != 0 && l.alone == r.Job {
 		l.alone = 0
 		l.store()
 	}
@@ -127,17 +129,17 @@ func settleLoad(x *request, how *Load, wrote, kept bool) error {
 }
 
 // doubtsNewTokens reports whether some restore may still write a key, in this shard or another.
-func doubtsNewTokens(x *request) (bool, error) {
+func doubtsNewTokens(x *Request) (bool, error) {
 	l, err := loadLeases(x)
 	return len(l.held) > 0, err
 }
 
 // stepLease is "_lease step".
-func stepLease(x *request, args Args) error {
+func stepLease(x *Request, args Args) error {
 	r := codec.NewReader(args[1])
 	asked, step := Lease{r.Uint(), r.Uint(), Kin(r.Uint())}, r.Uint()
 	if r.Err() != nil || asked.ID == 0 || step > uint64(Oust) {
-		return errMalformed
+		return ErrMalformed
 	}
 	l, err := loadLeases(x)
 	if err == nil {
@@ -147,7 +149,7 @@ func stepLease(x *request, args Args) error {
 		return err
 	}
 	l.store()
-	return x.integer(int64(codec.Flag(l.alone == asked.Job)))
+	return x.Integer(int64(codec.Flag(l.alone == asked.Job)))
 }
 
 func (l *leases) step(asked Lease, step LeaseStep) error {

@@ -41,8 +41,8 @@ const (
 	errNoKey     resp.Error = "ERR no such key"
 	errNotFloat  resp.Error = "ERR value is not a valid float"
 	errOverflow  resp.Error = "ERR increment or decrement would overflow"
-	errMalformed resp.Error = "ERR malformed request"
-	errReadOnly  resp.Error = "ERR a write came in a read-only request"
+	ErrMalformed resp.Error = "ERR malformed request"
+	ErrReadOnly  resp.Error = "ERR a write came in a read-only request"
 )
 
 // Errors for input past a limit.
@@ -65,7 +65,7 @@ func ArityError(name string) error {
 
 // failsWhole reports whether a command's error fails its transaction or script: see resp.Refusal.
 // A command that has lacked rows of its image fails nothing, since its run goes on only to find what else is missing.
-func (x *request) failsWhole(err error) bool { return resp.IsRefusal(err) && !x.LacksRows() }
+func (x *Request) failsWhole(err error) bool { return resp.IsRefusal(err) && !x.LacksRows() }
 
 // This does not compile unless a transaction can lock all the keys that one request can name.
 const _ uint = keyspace.MaxLockBytes - (MaxRequestBytes + 1<<20)

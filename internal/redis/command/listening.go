@@ -153,7 +153,7 @@ func ReadNews(reply []byte) (News, error) {
 }
 
 // rung is "_rung". The bell is the only row that it reads.
-func rung(x *request, args Args) error {
+func rung(x *Request, args Args) error {
 	r := codec.NewReader(args[1])
 	t := readTuning(&r, args)
 	e := exchange{x: x, hash: t.Exchange}
@@ -162,7 +162,7 @@ func rung(x *request, args Args) error {
 }
 
 // hear is "_hear". It goes back from the listener's latest message, and so reads no other's, unless it looks back.
-func hear(x *request, args Args) error {
+func hear(x *Request, args Args) error {
 	r := codec.NewReader(args[1])
 	t := readTuning(&r, args)
 	e := openExchange(x, t.Exchange)
@@ -207,7 +207,7 @@ func hear(x *request, args Args) error {
 		news.Messages = nil
 	}
 	slices.Reverse(news.Messages)
-	return x.bulk(news.encode())
+	return x.Bulk(news.encode())
 }
 
 func (m *Message) size() int {
@@ -215,7 +215,7 @@ func (m *Message) size() int {
 }
 
 // listen is "_listen".
-func listen(x *request, args Args) error {
+func listen(x *Request, args Args) error {
 	r := codec.NewReader(args[1])
 	t, stays := readTuning(&r, args), r.Bool()
 	e := openExchange(x, t.Exchange)
@@ -248,7 +248,7 @@ func listen(x *request, args Args) error {
 		}
 	}
 	patterns.store()
-	return cmp.Or(malformedIf(r.Err()), x.bulk(news.encode()), e.commit())
+	return cmp.Or(MalformedIf(r.Err()), x.Bulk(news.encode()), e.commit())
 }
 
 // revised returns an audience with a listener's new count, and without those that are gone.

@@ -36,7 +36,7 @@ func (e *exchange) notePublication() error {
 }
 
 // notePublications is notePublication for each exchange whose log a transaction changes.
-func (s *staged) notePublications(x *request) error {
+func (s *staged) notePublications(x *Request) error {
 	for _, c := range s.changes {
 		h := keyspace.ParseHead(c.Key)
 		if !h.InExchange() || h.Name[1] != ofLog {

@@ -11,33 +11,33 @@ import (
 
 // This file has the commands that several families of collections share.
 
-func countMembers(x *request, c *keyspace.Collection, _ Args) error { return x.integer(int64(c.Len())) }
+func countMembers(x *Request, c *keyspace.Collection, _ Args) error { return x.Integer(int64(c.Len())) }
 
-func removeMembers(x *request, c *keyspace.Collection, args Args) error {
+func removeMembers(x *Request, c *keyspace.Collection, args Args) error {
 	var removed int64
-	err := forEach(x, args[2:], func(name []byte) error {
+	err := ForEach(x, args[2:], func(name []byte) error {
 		if c.Unset(name) {
 			removed++
 		}
 		return nil
 	})
-	return cmp.Or(err, x.integer(removed))
+	return cmp.Or(err, x.Integer(removed))
 }
 
-func hasMember(x *request, c *keyspace.Collection, args Args) error {
+func hasMember(x *Request, c *keyspace.Collection, args Args) error {
 	_, exists := c.Get(args[2])
 	return x.boolean(exists)
 }
 
 // eachName replies with an array, with an item from answer for each name.
-func (x *request) eachName(names Args, answer func(name []byte) error) error {
+func (x *Request) eachName(names Args, answer func(name []byte) error) error {
 	x.Out = resp.AppendArray(x.Out, len(names))
-	return forEach(x, names, answer)
+	return ForEach(x, names, answer)
 }
 
 // scanMembers returns HSCAN, SSCAN or ZSCAN.
-func scanMembers(family keyspace.Kind) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func scanMembers(family keyspace.Kind) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		cursor, err := parseCursor(args[2])
 		if err != nil {
 			return err
@@ -53,7 +53,7 @@ func scanMembers(family keyspace.Kind) func(*request, Args) error {
 	}
 }
 
-func (x *request) scanPage(c *keyspace.Collection, from uint32, o *scanOptions) {
+func (x *Request) scanPage(c *keyspace.Collection, from uint32, o *scanOptions) {
 	var (
 		found               []byte
 		items, seen, passed int
@@ -95,14 +95,14 @@ func (x *request) scanPage(c *keyspace.Collection, from uint32, o *scanOptions) 
 }
 
 // startPairs starts a reply of n members. With their values, RESP3 nests each.
-func (x *request) startPairs(n int, withValues bool) {
+func (x *Request) startPairs(n int, withValues bool) {
 	if withValues && x.proto == resp.RESP2 {
 		n *= 2
 	}
 	x.Out = resp.AppendArray(x.Out, n)
 }
 
-func (x *request) pair(family keyspace.Kind, m keyspace.Member, withValues bool) {
+func (x *Request) pair(family keyspace.Kind, m keyspace.Member, withValues bool) {
 	if withValues && x.proto == resp.RESP3 {
 		x.Out = resp.AppendArray(x.Out, 2)
 	}
@@ -111,13 +111,13 @@ func (x *request) pair(family keyspace.Kind, m keyspace.Member, withValues bool)
 	case family == keyspace.SortedSetKind:
 		_ = x.double(keyspace.ScoreOf(m.Value).Float())
 	default:
-		_ = x.bulk(m.Value)
+		_ = x.Bulk(m.Value)
 	}
 }
 
 // randomMembers returns HRANDFIELD, SRANDMEMBER or ZRANDMEMBER, with the word that asks for values.
-func randomMembers(family keyspace.Kind, with string) func(*request, Args) error {
-	return func(x *request, args Args) (err error) {
+func randomMembers(family keyspace.Kind, with string) func(*Request, Args) error {
+	return func(x *Request, args Args) (err error) {
 		count, withValues := int64(1), len(args) == 4 && with != "" && Is(args[3], with)
 		if len(args) > 3 && with == "" {
 			return ErrSyntax
@@ -151,7 +151,7 @@ func randomMembers(family keyspace.Kind, with string) func(*request, Args) error
 }
 
 // random returns a source that differs from call to call, yet replays from a seed.
-func (x *request) random() *rand.Rand {
+func (x *Request) random() *rand.Rand {
 	if m := x.image(); m != nil {
 		m.seed[1]++
 		return rand.New(rand.NewPCG(m.seed[0], m.seed[1]))
@@ -186,8 +186,8 @@ func parseRanks(first, last []byte) (ranker, error) {
 type ranker func(*keyspace.Collection) (lo, hi int)
 
 // multiPop returns LMPOP or ZMPOP, with the words for the two ends.
-func multiPop(family keyspace.Kind) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func multiPop(family keyspace.Kind) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		keys, fromLast, count, err := parseMultiPop(family, args)
 		if err != nil {
 			return err
@@ -220,7 +220,7 @@ func parseMultiPop(family keyspace.Kind, args Args) (keys Args, fromLast bool, c
 }
 
 // popFirst pops from the first of some keys that exists, or else replies nil.
-func popFirst(x *request, family keyspace.Kind, keys Args, pop func(*keyspace.Collection)) error {
+func popFirst(x *Request, family keyspace.Kind, keys Args, pop func(*keyspace.Collection)) error {
 	for _, key := range keys {
 		c, err := x.Open(key, family)
 		if err != nil {
@@ -234,11 +234,11 @@ func popFirst(x *request, family keyspace.Kind, keys Args, pop func(*keyspace.Co
 	return x.nullArray()
 }
 
-func (x *request) poppedFrom(c *keyspace.Collection, items Args) {
+func (x *Request) poppedFrom(c *keyspace.Collection, items Args) {
 	x.Out = resp.AppendArray(resp.AppendBulk(resp.AppendArray(x.Out, 2), c.Name), len(items))
 	for _, item := range items {
 		if c.Family == keyspace.ListKind {
-			_ = x.bulk(item)
+			_ = x.Bulk(item)
 		} else {
 			x.Out = resp.AppendBulk(resp.AppendArray(x.Out, 2), item[keyspace.ScoreLen:])
 			_ = x.double(keyspace.ScoreOf(item).Float())
@@ -246,19 +246,19 @@ func (x *request) poppedFrom(c *keyspace.Collection, items Args) {
 	}
 }
 
-func (x *request) double(f float64) error {
+func (x *Request) double(f float64) error {
 	x.Out = x.proto.AppendDouble(x.Out, f)
 	return nil
 }
 
-func (x *request) nullArray() error {
+func (x *Request) nullArray() error {
 	x.Out = x.proto.AppendNilArray(x.Out)
 	return nil
 }
 
 // onCollection adapts a command whose first argument is a collection's key.
-func onCollection(family keyspace.Kind, run func(*request, *keyspace.Collection, Args) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func onCollection(family keyspace.Kind, run func(*Request, *keyspace.Collection, Args) error) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		return x.With(args[1], family, func(c *keyspace.Collection) error { return run(x, c, args) })
 	}
 }

@@ -67,7 +67,7 @@ func underflows(f *big.Float) bool {
 }
 
 // addFloat is addInt for decimals.
-func (x *request) addFloat(stored []byte, exists bool, by *big.Float, notFloat error) ([]byte, error) {
+func (x *Request) addFloat(stored []byte, exists bool, by *big.Float, notFloat error) ([]byte, error) {
 	if !exists {
 		stored = []byte("0")
 	}

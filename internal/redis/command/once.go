@@ -132,7 +132,7 @@ func TokenRow(token, key []byte) []byte {
 func spendsNoToken(err error) bool { return resp.IsRefusal(err) || errors.Is(err, errNoScript) }
 
 // once is ONCE with a command.
-func once(x *request, args Args) error {
+func once(x *Request, args Args) error {
 	o, _ := ParseOnce(args)
 	if len(o.Command) == 0 {
 		return errTokenAlone
@@ -154,7 +154,7 @@ func transactionOnce(encoded [][]byte) (found *Once, others []Args, err error) {
 	for _, b := range encoded {
 		switch args, _, err := sources.read(b, nil); {
 		case err != nil:
-			return nil, nil, errMalformed
+			return nil, nil, ErrMalformed
 		case !standsAlone(args):
 			others = append(others, args)
 		case found != nil:
@@ -191,10 +191,10 @@ func standsAlone(args Args) bool {
 }
 
 // apply replies from the token's record, if there is one. Otherwise it calls run, and records the reply if that says so.
-func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (record bool, err error)) error {
+func (o *Once) apply(x *Request, transaction bool, commands []Args, run func() (record bool, err error)) error {
 	switch _, ok := x.expiryOf(o.life, o.unit); {
 	case !x.Writable:
-		return errReadOnly
+		return ErrReadOnly
 	case !ok:
 		return expireTimeError("once")
 	}
@@ -244,7 +244,7 @@ func (o *Once) apply(x *request, transaction bool, commands []Args, run func() (
 }
 
 // find returns the token's record at any tag of some commands, or else its place at the first.
-func (o *Once) find(x *request, commands []Args) (first keyspace.Head, err error) {
+func (o *Once) find(x *Request, commands []Args) (first keyspace.Head, err error) {
 	var keys Args
 	for _, args := range commands {
 		if spec, err := Find(args); err == nil {
@@ -326,7 +326,7 @@ func (o *Once) digestOf(db DB, transaction bool, commands []Args) []byte {
 }
 
 // replay replies from a record's payload.
-func replay(x *request, payload, digest []byte) error {
+func replay(x *Request, payload, digest []byte) error {
 	if len(payload) <= digestLen+1 {
 		return keyspace.ErrBadRow
 	}
@@ -351,12 +351,12 @@ func tokenEntryName(h *keyspace.Head) []byte {
 
 // restoreToken writes a TokenEntry, unless the token has been used since. Under a lease it withholds the reply.
 // It takes over a token that an unfinished job has withheld.
-func restoreToken(x *request, e *Entry, how *Load) error {
+func restoreToken(x *Request, e *Entry, how *RestoreRules) error {
 	h, err := x.LoadHead(tokenHead(e.Name[hashLen:], e.Hash()))
 	if free := !h.Exists() || len(shownPayload(&h)) < len(h.Payload); err == nil && free && !x.HasExpired(e.Expiry) {
 		h.Record = keyspace.Record{Kind: keyspace.StringKind, Expiry: e.Expiry, Payload: e.Values[0]}
 		if how.Lease != 0 && isClientsToken(&h) {
-			h.Payload = append(withheld(h.Payload, how.Stream.Job), h.Payload...)
+			h.Payload = append(withheld(h.Payload, how.Job), h.Payload...)
 		}
 		x.Save(&h)
 	}

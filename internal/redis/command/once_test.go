@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/scripting"
 )
@@ -149,7 +150,7 @@ func TestTokensAreExportedAndRestored(t *testing.T) {
 	from, to := newShard(t), newShard(t)
 	from.expect("1", "once", "t", "incr", "a}b")
 	for _, e := range from.export() {
-		if tally, err := to.keyspace().Restore(cluster.AllHashes, []command.Entry{e}, command.Load{}); err != nil || (tally.Written == 1) != e.IsKey() {
+		if tally, err := ingest.Restore(to.keyspace(), cluster.AllHashes, []command.Entry{e}, ingest.Load{}); err != nil || (tally.Written == 1) != e.IsKey() {
 			t.Fatal(tally, err)
 		}
 	}

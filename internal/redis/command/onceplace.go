@@ -42,7 +42,7 @@ func cutExecReply(reply []byte) (e execReply) {
 }
 
 // recordPlace follows the saving of a transaction's record.
-func (o *Once) recordPlace(x *request, token *keyspace.Head, reply []byte) error {
+func (o *Once) recordPlace(x *Request, token *keyspace.Head, reply []byte) error {
 	if cutExecReply(reply).runs < 2 {
 		return nil
 	}
@@ -56,7 +56,7 @@ func (o *Once) recordPlace(x *request, token *keyspace.Head, reply []byte) error
 }
 
 // restorePlace moves the OK in a recorded reply to where this request has its ONCE.
-func (o *Once) restorePlace(x *request, token *keyspace.Head, reply []byte) error {
+func (o *Once) restorePlace(x *Request, token *keyspace.Head, reply []byte) error {
 	if isInDoubt(token) {
 		return nil
 	}

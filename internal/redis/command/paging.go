@@ -28,7 +28,7 @@ func (p *Page) Body(v Versions, allowance int) []byte {
 }
 
 // pageRows is "_page versions wanted allowance".
-func pageRows(x *request, args Args) error {
+func pageRows(x *Request, args Args) error {
 	if same, err := Versions(args[1]).hold(x, false); err != nil {
 		return err
 	} else if !same {
@@ -52,11 +52,11 @@ func pageRows(x *request, args Args) error {
 			p.addRows(span, most)
 		}
 		if int64(len(p.encoded)) > allowance {
-			return x.bulk(before)
+			return x.Bulk(before)
 		}
-		if err := cmp.Or(p.exceeded(), malformedIf(r.Err())); err != nil {
+		if err := cmp.Or(p.exceeded(), MalformedIf(r.Err())); err != nil {
 			return err
 		}
 	}
-	return x.bulk(p.encoded)
+	return x.Bulk(p.encoded)
 }

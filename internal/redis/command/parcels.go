@@ -49,9 +49,9 @@ func (in *intake) encode() []byte {
 }
 
 // publishEvents is "_events exchange", which takes a step of the call's Parcel.
-func publishEvents(x *request, args Args) error {
+func publishEvents(x *Request, args Args) error {
 	if x.Parcel == nil {
-		return errMalformed
+		return ErrMalformed
 	}
 	x.Admitted = true
 	e := openExchange(x, cluster.Hash(args[1]))
@@ -63,7 +63,7 @@ func publishEvents(x *request, args Args) error {
 	}
 	had.Kind, had.Payload = keyspace.StringKind, in.encode()
 	x.SaveUntil(&had, x.Now.Add(parcelMemory))
-	return x.ok()
+	return x.OK()
 }
 
 // step publishes the next of some entries' events, and reports whether none is left.
@@ -119,9 +119,9 @@ func ReadUnsent(reply []byte) (unsent, last uint64, err error) {
 }
 
 // tellUnsent is "_unsent".
-func tellUnsent(x *request, _ Args) error {
+func tellUnsent(x *Request, _ Args) error {
 	if x.Unsent != 0 && x.Lane < eval.Large { // which only the leader has, and that gets the receipts
 		return x.NeedLane(eval.Large)
 	}
-	return x.bulk(codec.AppendUints(nil, x.Unsent, x.Index))
+	return x.Bulk(codec.AppendUints(nil, x.Unsent, x.Index))
 }

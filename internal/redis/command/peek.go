@@ -15,7 +15,7 @@ func Peek(body []byte) []byte {
 }
 
 // peek is "_peek commands".
-func peek(x *request, args Args) error {
+func peek(x *Request, args Args) error {
 	err := x.answerEach(args[1])
 	if x.Blocked != nil {
 		x.Blocked, x.Unfinished = nil, x.Misrouted

@@ -12,7 +12,7 @@ import (
 
 // This file has the GEO commands on single members. A set of places is a sorted set.
 
-func parsePoint(x *request, args Args) (p geo.Point, err error) {
+func parsePoint(x *Request, args Args) (p geo.Point, err error) {
 	var ok, ok2 bool
 	p.Longitude, ok = x.parseScore(args[0])
 	if p.Latitude, ok2 = x.parseScore(args[1]); !ok || !ok2 {
@@ -45,12 +45,12 @@ func placeOf(c *keyspace.Collection, name []byte) (geo.Point, bool) {
 	return geo.At(cellOf(s)), ok
 }
 
-func replyDistance(x *request, distance float64) error {
+func replyDistance(x *Request, distance float64) error {
 	x.Out = resp.AppendBulk(x.Out, fixed(distance, 4))
 	return nil
 }
 
-func replyPoint(x *request, p geo.Point) error {
+func replyPoint(x *Request, p geo.Point) error {
 	x.Out, x.Work = resp.AppendArray(x.Out, 2), x.Work+2
 	for _, degrees := range []float64{p.Longitude, p.Latitude} {
 		x.Out = x.proto.AppendNumeral(x.Out, resp.Double, strings.TrimSuffix(strings.TrimRight(fixed(degrees, 17), "0"), "."))
@@ -58,7 +58,7 @@ func replyPoint(x *request, p geo.Point) error {
 	return nil
 }
 
-func geoadd(x *request, args Args) error {
+func geoadd(x *Request, args Args) error {
 	o, rest := zaddOptions{}, args[2:]
 	for len(rest) > 0 && setFlag(rest[0], []string{"nx", "xx", "ch"}, &o.nx, &o.xx, &o.ch) {
 		rest = rest[1:]
@@ -78,7 +78,7 @@ func geoadd(x *request, args Args) error {
 	return x.With(args[1], keyspace.SortedSetKind, func(c *keyspace.Collection) error { return o.apply(x, c, pairs, scores) })
 }
 
-func geopos(x *request, c *keyspace.Collection, args Args) error {
+func geopos(x *Request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(name []byte) error {
 		if p, ok := placeOf(c, name); ok {
 			return replyPoint(x, p)
@@ -87,14 +87,14 @@ func geopos(x *request, c *keyspace.Collection, args Args) error {
 	})
 }
 
-func geohash(x *request, c *keyspace.Collection, args Args) error {
+func geohash(x *Request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(name []byte) error {
 		p, ok := placeOf(c, name)
 		return x.bulkOrNull(p.Hash(), ok)
 	})
 }
 
-func geodist(x *request, args Args) (err error) {
+func geodist(x *Request, args Args) (err error) {
 	unit := 1.0
 	if len(args) == 5 {
 		unit, err = parseUnit(args[4])

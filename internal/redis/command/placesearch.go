@@ -15,7 +15,7 @@ type placeSearch struct {
 	// older commands have their centre and radius in fixed places, and may name a destination among their options.
 	older, fromMember, stores bool
 
-	x      *request
+	x      *Request
 	places *keyspace.Collection
 
 	fromPoint bool
@@ -33,8 +33,8 @@ type placeSearch struct {
 }
 
 // searchPlaces returns a command of the form that the first three fields give.
-func searchPlaces(form placeSearch) func(*request, Args) error {
-	return func(x *request, args Args) (err error) {
+func searchPlaces(form placeSearch) func(*Request, Args) error {
+	return func(x *Request, args Args) (err error) {
 		s, rest := form, args[1:]
 		if s.x, s.unit = x, 1; s.stores && !s.older {
 			s.destination, rest = rest[:1], rest[1:]
@@ -253,7 +253,7 @@ func (s *placeSearch) store(found []foundPlace) error {
 func (s *placeSearch) reply(found []foundPlace) error {
 	x := s.x
 	x.Out = resp.AppendArray(x.Out, len(found))
-	return forEach(x, found, func(f foundPlace) error {
+	return ForEach(x, found, func(f foundPlace) error {
 		if s.details() > 0 {
 			x.Out = resp.AppendArray(x.Out, 1+s.details())
 		}
@@ -261,7 +261,7 @@ func (s *placeSearch) reply(found []foundPlace) error {
 			_ = replyDistance(x, f.distance/s.unit)
 		}
 		if s.withScore {
-			_ = x.integer(int64(cellOf(keyspace.ScoreOf(f.item))))
+			_ = x.Integer(int64(cellOf(keyspace.ScoreOf(f.item))))
 		}
 		if s.withPoint {
 			_ = replyPoint(x, geo.At(cellOf(keyspace.ScoreOf(f.item))))

@@ -32,7 +32,7 @@ func (s loopStep) key() []byte { return s.args[s.spec.Keys.First] }
 
 // follow takes in a call that has run, and returns the reply for the script. One that has lacked a row gets a stand-in:
 // the same command's last reply, which a loop can digest, or else a nil in place of a failure.
-func (r *rehearsal) follow(x *request, step loopStep, reply []byte) []byte {
+func (r *rehearsal) follow(x *Request, step loopStep, reply []byte) []byte {
 	if at := step.spec.Keys.First; at > 0 && at < len(step.args) && EncodedLen(step.args) <= loopStepBytes {
 		if len(r.steps) == loopSteps || (r.steps != nil && !bytes.Equal(r.steps[0].key(), step.key())) {
 			r.steps = nil
@@ -61,7 +61,7 @@ func (r *rehearsal) follow(x *request, step loopStep, reply []byte) []byte {
 }
 
 // finish is for a script that has failed all the same. It may have been in a loop over its keys, so the steps are taken on those that are here.
-func (r *rehearsal) finish(x *request, declared Args) {
+func (r *rehearsal) finish(x *Request, declared Args) {
 	before := x.Savepoint()
 	for _, key := range declared {
 		if r.stuck == nil || !x.image().here.has(KeyRow(DB(x.DB), key)) {

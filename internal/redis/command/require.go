@@ -22,9 +22,9 @@ func (s *Share) Require(v Versions, atLeast, before cluster.Millis) {
 }
 
 // require is "_require versions times".
-func require(x *request, args Args) error {
+func require(x *Request, args Args) error {
 	if x.sharing == nil {
-		return errMalformed
+		return ErrMalformed
 	}
 	start := len(x.Out)
 	if err := checkVersions(x, args); x.Unfinished {

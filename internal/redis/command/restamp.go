@@ -14,7 +14,7 @@ import (
 const pendingStamp = 0
 
 // restamp gives a stamp to the keys and the new collections whose stamp is pending.
-func (s *staged) restamp(x *request) {
+func (s *staged) restamp(x *Request) {
 	renamed := func(id []byte) bool {
 		pending := binary.BigEndian.Uint64(id) == pendingStamp
 		if pending {

@@ -2,13 +2,14 @@ package command
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 const (
@@ -18,6 +19,11 @@ const (
 	// MemberWeight is what a member weighs beyond its bytes.
 	MemberWeight = 256
 
+	// NoteLife is how long a restore's note lasts after it was written, and so how long the job may be resumed.
+	NoteLife = 7 * 24 * time.Hour
+	// MarkLife is that of a restore's other rows, which outlast its note.
+	MarkLife = 2 * NoteLife
+
 	// stagedLife is how long a collection that was left half built takes up space.
 	stagedLife = time.Hour
 )
@@ -25,8 +31,8 @@ const (
 // Weight is what an entry counts toward RestoreWeight.
 func (e *Entry) Weight() int { return e.Size() + MemberWeight*e.Members() }
 
-// pieces cuts an entry into ones of about RestoreWeight.
-func (e *Entry) pieces(yield func(Entry) bool) {
+// Pieces cuts an entry into ones of about RestoreWeight.
+func (e *Entry) Pieces(yield func(Entry) bool) {
 	piece, stride := *e, e.Kind.Stride()
 	for rest := e.Values; len(rest) > 0; piece.Offset += piece.Members() {
 		n := 0
@@ -53,90 +59,42 @@ func (t *Tally) Add(other Tally) {
 	t.Written, t.Kept, t.Expired = t.Written+other.Written, t.Kept+other.Kept, t.Expired+other.Expired
 }
 
-// Restore writes entries that all belong to one shard. The last call is safe to repeat.
-// With a Mark, several entries may weigh RestoreWeight together.
-//
-// A key's entries must come in order, in any number of calls, and may be of any size.
-// The key is built out of sight, and appears whole with its last entry.
-func (k Keyspace) Restore(shard cluster.HashRange, entries []Entry, how Load) (t Tally, err error) {
-	unmarked := Load{Overwrite: how.Overwrite, Run: how.Run, Stream: how.Stream, Lease: how.Lease} // for all requests but the last
-	request, weight := Args{[]byte("_restore"), unmarked.encode()}, 0
-	send := func() error {
-		v, err := k.Ask(shard, true, request)
-		if err != nil {
-			return err
-		}
-		if len(v.Items) != 3 {
-			return resp.ErrMalformed
-		}
-		t.Add(Tally{v.Items[0].Int, v.Items[1].Int, v.Items[2].Int})
-		request, weight = request[:2:2], 0
-		return nil
-	}
-	for i := range entries {
-		if !entries[i].Valid() {
-			return t, Errorf("the entry for '%.128s' is not valid", entries[i].Name)
-		}
-		for piece := range entries[i].pieces {
-			if weight > 0 && weight+piece.Weight() > RestoreWeight {
-				if err := send(); err != nil {
-					return t, err
-				}
-			}
-			request, weight = append(request, piece.Append(nil)), weight+piece.Weight()
-		}
-	}
-	if request[1] = how.encode(); weight > 0 {
-		err = send()
-	}
-	return t, err
-}
-
-// restoreStep is "_restore load entry...". It replies with a Tally.
-func restoreStep(x *request, args Args) error {
-	how, err := decodeLoad(args[1])
-	if err != nil {
-		return err
-	}
-	if how.Run != 0 && how.Lease == 0 {
-		return errOldRestore
-	}
-	isNew, err := marks{x}.advance(&how)
-	if err != nil {
-		return err
-	}
-	r := restorer{x: x, Load: how}
-	for _, encoded := range args[2:] {
-		e, err := DecodeEntry(encoded)
-		if err != nil || e.Kind == ScriptEntry {
-			return errMalformed
-		}
-		if !isNew {
-			r.Written += int64(codec.Flag(!e.More && e.IsKey()))
-		} else if err := r.apply(&e); err != nil {
-			return err
-		}
-	}
-	if err := settleLoad(x, &how, isNew && r.Written > 0, r.Kept > 0); err != nil {
-		return err
-	}
-	x.Out = resp.AppendInt(resp.AppendInt(resp.AppendArray(x.Out, 3), r.Written), r.Kept)
-	return x.integer(r.Expired)
-}
-
-type restorer struct {
+// Restorer writes entries as keys, within one request.
+type Restorer struct {
 	Tally
-	Load
-	x *request
+	RestoreRules
+	x *Request
 }
 
-func (r *restorer) apply(e *Entry) error {
+// RestoreRules say how a Restorer writes.
+type RestoreRules struct {
+	// Overwrite replaces a key that exists.
+	Overwrite bool
+	// Run, unless it is zero, keeps the collections that are being built apart from those of other runs.
+	Run uint64
+	// Lease is the ID of the run's, or zero. With one, clients' tokens are withheld until Job vouches for them.
+	Lease, Job uint64
+}
+
+// NewRestorer returns one that lasts as long as the running command.
+func NewRestorer(x *Request, rules RestoreRules) Restorer { return Restorer{RestoreRules: rules, x: x} }
+
+// stagedName names the head under which a key is built.
+func (r *RestoreRules) stagedName(e *Entry) []byte {
+	if r.Run == 0 {
+		return append([]byte{byte(e.DB)}, e.Name...)
+	}
+	return append(binary.BigEndian.AppendUint64([]byte{keyspace.OfRun | byte(e.DB)}, r.Run), e.Name...)
+}
+
+// Apply writes one entry. A key of several entries is built out of sight, and appears whole with its last.
+func (r *Restorer) Apply(e *Entry) error {
 	x := r.x
 	switch e.shift(x.Ahead - x.Lead); {
 	case len(e.Name) > MaxKeyBytes:
 		return keyspace.ErrKeySize
 	case e.Kind == TokenEntry:
-		return restoreToken(x, e, &r.Load)
+		return restoreToken(x, e, &r.RestoreRules)
 	case slices.ContainsFunc(e.Values, func(v []byte) bool { return len(v) > MaxValueBytes }):
 		return errValueSize
 	case e.Offset > 0 || e.More:
@@ -146,7 +104,7 @@ func (r *restorer) apply(e *Entry) error {
 }
 
 // saveEntry replaces whatever a key holds by an entry that is whole.
-func (x *request) saveEntry(h *keyspace.Head, e *Entry) error {
+func (x *Request) saveEntry(h *keyspace.Head, e *Entry) error {
 	if e.Kind == StringEntry {
 		h.Record = keyspace.Record{Kind: keyspace.StringKind, Expiry: e.Expiry, Payload: e.Values[0]}
 		x.Save(h)
@@ -162,7 +120,7 @@ func (x *request) saveEntry(h *keyspace.Head, e *Entry) error {
 }
 
 // write decides a key's fate, and has save store it if it is to be written.
-func (r *restorer) write(e *Entry, save func(*keyspace.Head) error) error {
+func (r *Restorer) write(e *Entry, save func(*keyspace.Head) error) error {
 	end := e.Expiry // in which stage has counted the fields of several entries
 	if e.Offset == 0 {
 		end = e.End()
@@ -198,7 +156,7 @@ func (e *Entry) lastFieldExpiry() (last cluster.Millis) {
 
 // stage adds one of a key's several entries. After the last it leaves a marker, by
 // which it knows a repeat of any but the first.
-func (r *restorer) stage(e *Entry) error {
+func (r *Restorer) stage(e *Entry) error {
 	x := r.x
 	h, err := x.LoadHead(keyspace.Head{Hash: cluster.Hash(e.Name), Class: keyspace.StagedRows, Name: r.stagedName(e)})
 	switch {
@@ -239,7 +197,7 @@ func (r *restorer) stage(e *Entry) error {
 }
 
 // addEntry adds members, and commits. Fields that have expired are left to Sweep.
-func addEntry(x *request, c *keyspace.Collection, e *Entry) (err error) {
+func addEntry(x *Request, c *keyspace.Collection, e *Entry) (err error) {
 	if e.Kind == StreamEntry {
 		if err := streamOf(x, c).addItems(e); err != nil {
 			return err
@@ -264,4 +222,28 @@ func addEntry(x *request, c *keyspace.Collection, e *Entry) (err error) {
 		}
 	}
 	return c.Commit()
+}
+
+// WorkOut runs a command on nothing but some whole entries, none of which expires, and returns the reply to a read that follows.
+func WorkOut(entries []Entry, args Args, read []byte) ([]byte, error) {
+	e, stored := NewEvaluator(nil), rows.Overlay{Top: rows.NewLayer(), Base: rows.Empty{}}
+	call := func(stamp int, write bool) *eval.Call {
+		c := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: cluster.BuildFormats.Oldest, Lane: eval.Long, Stamp: uint64(stamp)}
+		c.Tx.Begin(stored)
+		return c
+	}
+	stamp := 1
+	for i := range entries {
+		for piece := range entries[i].Pieces {
+			r := NewRestorer(e.begin(call(stamp, true)), RestoreRules{Overwrite: true})
+			if err := r.Apply(&piece); err != nil {
+				return nil, err
+			}
+			stamp++
+		}
+	}
+	if _, err := Reply(e.Evaluate(call(stamp, true), Body(args))); err != nil {
+		return nil, err
+	}
+	return e.Evaluate(call(0, false), read), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -93,7 +94,7 @@ func TestExportAndRestore(t *testing.T) {
 	from.fillHash("largest", 100_000, 161)
 	_, watched := from.watch("absent")
 	sha, loaded := from.keyspace().LoadScript([]byte("return 1"))
-	_, noted := from.keyspace().SetRestoreNote("note")
+	_, noted := ingest.SetRestoreNote(from.keyspace(), "note")
 	if err := errors.Join(watched, loaded, noted); err != nil {
 		t.Fatal(err)
 	}
@@ -120,7 +121,7 @@ func TestExportAndRestore(t *testing.T) {
 		overwrite bool
 		want      command.Tally
 	}{{false, command.Tally{Written: 21, Kept: 3, Expired: 1}}, {true, command.Tally{Written: 24, Expired: 1}}} {
-		if tally, err := keyspace.Restore(cluster.AllHashes, keys, command.Load{Overwrite: run.overwrite}); err != nil || tally != run.want {
+		if tally, err := ingest.Restore(keyspace, cluster.AllHashes, keys, ingest.Load{Overwrite: run.overwrite}); err != nil || tally != run.want {
 			t.Fatalf("with overwrite %v: %+v, %v", run.overwrite, tally, err)
 		}
 	}
@@ -146,7 +147,7 @@ func TestHalfRestoredHashIsUnseenAndSwept(t *testing.T) {
 		}
 		return to.ask(shard, write, args)
 	}
-	if _, err := keyspace.Restore(cluster.AllHashes, []command.Entry{from.export()["h"]}, command.Load{}); err == nil || to.Bytes == 0 {
+	if _, err := ingest.Restore(keyspace, cluster.AllHashes, []command.Entry{from.export()["h"]}, ingest.Load{}); err == nil || to.Bytes == 0 {
 		t.Fatalf("%d bytes were written: %v", to.Bytes, err)
 	}
 	if listed, err := to.keyspace().Keys([]byte("*")); err != nil || len(listed) != 0 || len(to.export()) != 0 || to.do("exists", "h") != "0" {
@@ -165,7 +166,7 @@ func TestAListAtItsLimitIsRestored(t *testing.T) {
 		continue
 	}
 	length := from.do("llen", "jobs")
-	if _, err := to.keyspace().Restore(cluster.AllHashes, []command.Entry{from.export()["jobs"]}, command.Load{}); err != nil {
+	if _, err := ingest.Restore(to.keyspace(), cluster.AllHashes, []command.Entry{from.export()["jobs"]}, ingest.Load{}); err != nil {
 		t.Fatal(err)
 	}
 	to.expect(length, "llen", "jobs")

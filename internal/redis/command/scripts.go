@@ -37,7 +37,7 @@ func (k Keyspace) Script(sha string) ([]byte, error) {
 }
 
 // putScript is "_load source".
-func putScript(x *request, args Args) error {
+func putScript(x *Request, args Args) error {
 	x.Work += len(args[1]) / sourceBytesPerWork
 	if err := x.engine().Check(args[1]); err != nil {
 		return err
@@ -49,11 +49,11 @@ func putScript(x *request, args Args) error {
 	if !h.Exists() {
 		x.replace(&h, args[1])
 	}
-	return x.ok()
+	return x.OK()
 }
 
 // getScript is "_script sha".
-func getScript(x *request, args Args) error {
+func getScript(x *Request, args Args) error {
 	h, err := x.LoadRow(keyspace.ScriptRows, args[1])
 	if err != nil {
 		return err
@@ -62,19 +62,19 @@ func getScript(x *request, args Args) error {
 }
 
 // unknownScript is EVALSHA, which reaches a shard only if the gateway found no source.
-func unknownScript(*request, Args) error { return errNoScript }
+func unknownScript(*Request, Args) error { return errNoScript }
 
 const errNoScript resp.Error = "NOSCRIPT No matching script."
 
-func (x *request) engine() scripting.Engine {
+func (x *Request) engine() scripting.Engine {
 	if x.scripts == nil {
 		x.scripts = x.newEngine()
 	}
 	return x.scripts
 }
 
-func evalScript(mayWrite bool) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func evalScript(mayWrite bool) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		args, turn := CutTurn(args)
 		keys, rest, err := scriptArgs(args)
 		if err != nil {

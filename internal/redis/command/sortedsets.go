@@ -35,8 +35,8 @@ func (o *zaddOptions) parse(rest Args) (Args, error) {
 }
 
 // zadd returns ZADD, or with incr ZINCRBY.
-func zadd(incr bool) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func zadd(incr bool) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		o := zaddOptions{incr: incr}
 		pairs, err := o.parse(args[2:])
 		if err != nil {
@@ -53,7 +53,7 @@ func zadd(incr bool) func(*request, Args) error {
 	}
 }
 
-func (o *zaddOptions) apply(x *request, c *keyspace.Collection, pairs Args, scores []float64) error {
+func (o *zaddOptions) apply(x *Request, c *keyspace.Collection, pairs Args, scores []float64) error {
 	var count int64
 	for ; len(pairs) > 0 && x.Exceeded() == nil; pairs, scores = pairs[2:], scores[1:] {
 		f := scores[0]
@@ -83,24 +83,24 @@ func (o *zaddOptions) apply(x *request, c *keyspace.Collection, pairs Args, scor
 	if o.incr {
 		return x.null()
 	}
-	return x.integer(count)
+	return x.Integer(count)
 }
 
-func (x *request) scoreOrNull(c *keyspace.Collection, name []byte) error {
+func (x *Request) scoreOrNull(c *keyspace.Collection, name []byte) error {
 	if s, ok := c.Score(name); ok {
 		return x.double(s.Float())
 	}
 	return x.null()
 }
 
-func zscore(x *request, c *keyspace.Collection, args Args) error { return x.scoreOrNull(c, args[2]) }
+func zscore(x *Request, c *keyspace.Collection, args Args) error { return x.scoreOrNull(c, args[2]) }
 
-func zmscore(x *request, c *keyspace.Collection, args Args) error {
+func zmscore(x *Request, c *keyspace.Collection, args Args) error {
 	return x.eachName(args[2:], func(name []byte) error { return x.scoreOrNull(c, name) })
 }
 
-func zrank(name string, reverse bool) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func zrank(name string, reverse bool) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		withScore := len(args) == 4
 		if len(args) > 4 {
 			return ArityError(name)
@@ -121,7 +121,7 @@ func zrank(name string, reverse bool) func(*request, Args) error {
 				rank = c.Ordered() - 1 - rank
 			}
 			if !withScore {
-				return x.integer(int64(rank))
+				return x.Integer(int64(rank))
 			}
 			x.Out = resp.AppendInt(resp.AppendArray(x.Out, 2), int64(rank))
 			return x.double(s.Float())
@@ -129,8 +129,8 @@ func zrank(name string, reverse bool) func(*request, Args) error {
 	}
 }
 
-func zpop(highest bool) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func zpop(highest bool) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		count, err := parseCount(args[2:])
 		if err != nil {
 			return err
@@ -161,7 +161,7 @@ const (
 // A bound reports whether an item sorts before one end of a range.
 type bound func(item []byte) bool
 
-func (x *request) parseScoreBound(arg []byte, upper bool) (bound, error) {
+func (x *Request) parseScoreBound(arg []byte, upper bool) (bound, error) {
 	text, exclusive := bytes.CutPrefix(arg, []byte("("))
 	f, ok := x.parseLooseScore(text)
 	if !ok {
@@ -187,7 +187,7 @@ func parseLexBound(arg []byte, upper bool) (bound, error) {
 	}, nil
 }
 
-func (k rangeKind) parse(x *request, low, high []byte) (ranker, error) {
+func (k rangeKind) parse(x *Request, low, high []byte) (ranker, error) {
 	parseBound := x.parseScoreBound
 	switch k {
 	case byRank:
@@ -207,8 +207,8 @@ func (k rangeKind) parse(x *request, low, high []byte) (ranker, error) {
 }
 
 // countRange returns ZCOUNT and ZLEXCOUNT, or with remove the ZREMRANGE commands.
-func countRange(k rangeKind, remove bool) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func countRange(k rangeKind, remove bool) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		ranks, err := k.parse(x, args[2], args[3])
 		if err != nil {
 			return err
@@ -218,7 +218,7 @@ func countRange(k rangeKind, remove bool) func(*request, Args) error {
 			if remove {
 				c.RemoveRanks(lo, hi)
 			}
-			return x.integer(int64(hi - lo))
+			return x.Integer(int64(hi - lo))
 		})
 	}
 }
@@ -284,8 +284,8 @@ func (q *rangeQuery) narrow(lo, hi, total int) (int, int) {
 	return lo + skip, lo + skip + n
 }
 
-func zrange(preset rangeQuery) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func zrange(preset rangeQuery) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		q, rest := preset, args[1:]
 		if q.store {
 			rest = rest[1:]
@@ -317,7 +317,7 @@ func zrange(preset rangeQuery) func(*request, Args) error {
 }
 
 // storeSorted replaces a key with a sorted set, and replies with its size.
-func (x *request) storeSorted(key []byte, items Args) error {
+func (x *Request) storeSorted(key []byte, items Args) error {
 	c, err := x.Create(key, keyspace.SortedSetKind)
 	for i := 0; err == nil && i < len(items); i++ {
 		err = c.SetScore(items[i][keyspace.ScoreLen:], keyspace.ScoreOf(items[i]))
@@ -325,6 +325,6 @@ func (x *request) storeSorted(key []byte, items Args) error {
 	if err != nil {
 		return err
 	}
-	_ = x.integer(int64(len(items)))
+	_ = x.Integer(int64(len(items)))
 	return c.Commit()
 }

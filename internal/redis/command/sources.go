@@ -25,18 +25,18 @@ func (s *Share) AddScript(db DB, args Args) {
 }
 
 // evalNumbered is "_eval", whose source is behind its number, and is left out if that has come before.
-func evalNumbered(x *request, args Args) error {
+func evalNumbered(x *Request, args Args) error {
 	r := codec.NewReader(args[1])
 	number := r.Uint()
 	switch {
 	case x.sharing == nil || r.Err() != nil || number > uint64(len(x.sharing.sources)):
-		return errMalformed
+		return ErrMalformed
 	case number == uint64(len(x.sharing.sources)):
 		x.sharing.sources = append(x.sharing.sources, r.Take(uint64(r.Len())))
 	default:
 		x.Work -= len(x.sharing.sources[number]) / sourceBytesPerWork // it is compiled by now
 	}
-	return x.run(lookup([]byte("eval")), append(Args{[]byte("eval"), x.sharing.sources[number]}, args[2:]...))
+	return x.Run(LookupAny([]byte("eval")), append(Args{[]byte("eval"), x.sharing.sources[number]}, args[2:]...))
 }
 
 // sameSource starts a transaction's command whose source is left empty. Its number follows, and then the command.
@@ -81,7 +81,7 @@ func (s *Sources) Encode(args Args) []byte {
 // read undoes Encode, reusing the memory of args. Repeated is the bytes that were left out.
 func (s *Sources) read(encoded []byte, args Args) (_ Args, repeated int, err error) {
 	r := codec.NewReader(encoded)
-	if args, err = readArgs(&r, args); err != nil {
+	if args, err = ReadArgs(&r, args); err != nil {
 		return nil, 0, err
 	} else if len(args) < 3 || !Is(args[0], sameSource) {
 		if at := sourceAt(args); at > 0 {
@@ -92,7 +92,7 @@ func (s *Sources) read(encoded []byte, args Args) (_ Args, repeated int, err err
 	r, args = codec.NewReader(args[1]), args[2:]
 	number, at := r.Uint(), sourceAt(args)
 	if at == 0 || number >= uint64(len(s.list)) {
-		return nil, 0, errMalformed
+		return nil, 0, ErrMalformed
 	}
 	args[at] = s.list[number]
 	return args, len(args[at]), nil

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
@@ -34,6 +35,8 @@ const (
 	bulk
 	// internal marks a command that only gateways and the Go client send.
 	internal
+	// PassesDoor marks a hidden write that a shut shard takes. It changes no key, or finishes what began before the shard was shut.
+	PassesDoor
 )
 
 // KeyRange says which arguments are keys. A negative Last counts from the end,
@@ -67,7 +70,7 @@ type Spec struct {
 	// Number is its place in All, counted from one.
 	Number uint16
 
-	run   func(*request, Args) error // nil if a gateway answers
+	run   func(*Request, Args) error // nil if a gateway answers
 	block func(Args) (*Block, error)
 }
 
@@ -100,13 +103,23 @@ func init() {
 	}
 }
 
+// RegisterHidden adds a command that only spotkv's own programs send, and that names no key. Another package calls it from its init.
+// The name starts with an underscore, and the arity is as in Spec. Run appends the reply, and if it fails its changes are undone.
+func RegisterHidden(name string, arity int, flags Flags, run func(*Request, Args) error) {
+	if !strings.HasPrefix(name, "_") || byName[name] != nil {
+		panic("command: cannot register " + name)
+	}
+	byName[name] = &Spec{Name: name, Arity: arity, Flags: flags | internal, Group: "internal", run: run}
+}
+
 // All returns the commands that users can send, in the manual's order.
 func All() []*Spec { return slices.Clone(public) }
 
 // IsBulk reports whether the command with some Number can take long for the size of its collections alone.
 func IsBulk(number uint16) bool { return number != 0 && public[number-1].Has(bulk) }
 
-func lookup(name []byte) *Spec {
+// LookupAny is Lookup, and also finds hidden commands.
+func LookupAny(name []byte) *Spec {
 	var lower [20]byte
 	if len(name) > len(lower) {
 		return nil
@@ -119,7 +132,7 @@ func lookup(name []byte) *Spec {
 
 // Lookup returns the command that users know by a name, or nil.
 func Lookup(name []byte) *Spec {
-	if spec := lookup(name); spec != nil && !spec.Has(internal) {
+	if spec := LookupAny(name); spec != nil && !spec.Has(internal) {
 		return spec
 	}
 	return nil
@@ -128,7 +141,7 @@ func Lookup(name []byte) *Spec {
 // LookupQueued is Lookup for a command of a transaction, in which a gateway may also have put its pins.
 func LookupQueued(name []byte) *Spec {
 	if Is(name, pinStream) {
-		return lookup(name)
+		return LookupAny(name)
 	}
 	return Lookup(name)
 }
@@ -136,7 +149,7 @@ func LookupQueued(name []byte) *Spec {
 // Find returns a user's command, after checking the number and size of its arguments.
 func Find(args Args) (*Spec, error) {
 	if len(args) == 0 {
-		return nil, errMalformed
+		return nil, ErrMalformed
 	}
 	spec := Lookup(args[0])
 	return spec, spec.check(args)

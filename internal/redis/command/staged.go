@@ -98,11 +98,11 @@ func decodeStaged(b []byte, within rows.Span) (s staged, err error) {
 			c.Value = r.Bytes()
 		}
 		if len(c.Key) < keyspace.NameOffset || !within.Contains(c.Key) {
-			return s, errMalformed
+			return s, ErrMalformed
 		}
 		s.changes = append(s.changes, c)
 	}
-	return s, malformedIf(r.Err())
+	return s, MalformedIf(r.Err())
 }
 
 // takeBack returns each row's last change, and undoes them all.
@@ -137,7 +137,7 @@ func (s *Share) Stage(changes []byte, told eval.Micros) {
 }
 
 // stageChanges is "_stage changes told".
-func stageChanges(x *request, args Args) error {
+func stageChanges(x *Request, args Args) error {
 	err := x.stage(args)
 	if err != nil && !x.Unfinished {
 		x.Refused = err // or the try would count, and its transaction could commit without these changes
@@ -145,10 +145,10 @@ func stageChanges(x *request, args Args) error {
 	return err
 }
 
-func (x *request) stage(args Args) error {
+func (x *Request) stage(args Args) error {
 	s, err := decodeStaged(args[1], x.Span)
 	if err != nil || x.sharing == nil || slices.ContainsFunc(s.changes, isBeyondClients) {
-		return errMalformed
+		return ErrMalformed
 	} else if len(s.changes) > keyspace.LightWork && x.Lane < eval.Large {
 		return x.NeedLane(eval.Large)
 	}
@@ -165,13 +165,13 @@ func (x *request) stage(args Args) error {
 		return err
 	}
 	s.addEffectsTo(x)
-	return x.ok()
+	return x.OK()
 }
 
 // applyChanges is "_apply changes", which commits them. They were held to the limits when they were staged.
-func applyChanges(x *request, args Args) error {
+func applyChanges(x *Request, args Args) error {
 	if x.Owner == nil || x.sharing != nil { // a shard makes this command itself, of what it has prepared
-		return errMalformed
+		return ErrMalformed
 	}
 	x.Admitted = true
 	s, err := decodeStaged(args[1], x.Span)
@@ -188,10 +188,10 @@ func applyChanges(x *request, args Args) error {
 			x.Tx.Put(c.Key, c.Value)
 		}
 	}
-	return x.ok()
+	return x.OK()
 }
 
-func (s *staged) addEffectsTo(x *request) {
+func (s *staged) addEffectsTo(x *Request) {
 	for db, n := range s.addedKeys {
 		x.CountKeys(keyspace.DB(db), n)
 	}
@@ -212,9 +212,9 @@ func StagedRows(commit []byte, within rows.Span) (changes []rows.Change, addedKe
 		return nil, 0, nil
 	}
 	r := codec.NewReader(commit[min(HeaderLen, len(commit)):])
-	args, err := readArgs(&r, nil)
+	args, err := ReadArgs(&r, nil)
 	if err != nil || len(args) != 2 {
-		return nil, 0, errMalformed
+		return nil, 0, ErrMalformed
 	}
 	s, err := decodeStaged(args[1], within)
 	for _, n := range s.addedKeys {

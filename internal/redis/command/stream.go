@@ -63,17 +63,17 @@ func (s *streamState) encodeState() []byte {
 type stream struct {
 	*keyspace.Collection
 	streamState
-	x *request
+	x *Request
 }
 
-func streamOf(x *request, c *keyspace.Collection) *stream {
+func streamOf(x *Request, c *keyspace.Collection) *stream {
 	state, ok := decodeStreamState(c.Inline)
 	c.Damaged = c.Damaged || !ok
 	return &stream{Collection: c, streamState: state, x: x}
 }
 
 // withStream opens a stream, and commits it after use.
-func withStream(x *request, key []byte, use func(*stream) error) error {
+func withStream(x *Request, key []byte, use func(*stream) error) error {
 	return x.With(key, keyspace.StreamKind, func(c *keyspace.Collection) error {
 		s := streamOf(x, c)
 		if err := use(s); err != nil {

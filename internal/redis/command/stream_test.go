@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 )
 
@@ -70,7 +71,7 @@ func TestLargeRemovalsFromAStreamAreQuickAndLeaveNothing(t *testing.T) {
 		}
 		want, restored := s.describeStream("{t}k"), newShard(t)
 		s.tell("copy {t}k elsewhere replace", "1", "rename elsewhere {t}copy", "+OK")
-		_, err := restored.keyspace().Restore(cluster.AllHashes, []command.Entry{s.export()["{t}k"]}, command.Load{})
+		_, err := ingest.Restore(restored.keyspace(), cluster.AllHashes, []command.Entry{s.export()["{t}k"]}, ingest.Load{})
 		if err != nil || s.describeStream("{t}copy") != want || restored.describeStream("{t}k") != want {
 			t.Errorf("after %s a copy differs: %v", step[0], err)
 		}
@@ -129,7 +130,7 @@ func TestAStreamThatContradictsItselfIsNotRestored(t *testing.T) {
 		for _, it := range items {
 			e.AddMember(it.Member())
 		}
-		if _, err := newShard(t).keyspace().Restore(cluster.AllHashes, []command.Entry{e}, command.Load{}); (err == nil) != (name == "sound") {
+		if _, err := ingest.Restore(newShard(t).keyspace(), cluster.AllHashes, []command.Entry{e}, ingest.Load{}); (err == nil) != (name == "sound") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

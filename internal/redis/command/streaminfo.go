@@ -13,7 +13,7 @@ var xinfoArity = map[string]int{"stream": -3, "groups": 3, "consumers": 4}
 // fullCount is how many entries, and pending entries, XINFO STREAM FULL lists unless it is told.
 const fullCount = 10
 
-func xinfo(x *request, args Args) error {
+func xinfo(x *Request, args Args) error {
 	sub, err := Subcommand(args, xinfoArity)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ type streamInfo struct {
 
 func (i streamInfo) startMap(pairs int)   { i.x.Out = i.x.proto.AppendMap(i.x.Out, pairs) }
 func (i streamInfo) label(name string)    { i.x.Out = resp.AppendBulk(i.x.Out, name) }
-func (i streamInfo) tellName(name []byte) { i.label("name"); _ = i.x.bulk(name) }
+func (i streamInfo) tellName(name []byte) { i.label("name"); _ = i.x.Bulk(name) }
 func (i streamInfo) tellID(name string, id streamID) {
 	i.label(name)
 	i.x.Out = id.appendReply(i.x.Out)
@@ -62,7 +62,7 @@ func (i streamInfo) tellCount(name string, n int) { i.tell(name, int64(n), true)
 
 func (i streamInfo) tell(name string, n int64, known bool) {
 	if i.label(name); known {
-		_ = i.x.integer(n)
+		_ = i.x.Integer(n)
 	} else {
 		_ = i.x.null()
 	}

@@ -71,7 +71,7 @@ func parseStreamRead(args Args) (r streamRead, err error) {
 }
 
 // xread is also XREADGROUP. It replies nil if it has nothing to give.
-func xread(x *request, args Args) error {
+func xread(x *Request, args Args) error {
 	r, err := parseStreamRead(args)
 	start, served := len(x.Out), 0
 	for i := 0; i < len(r.keys) && err == nil; i++ {
@@ -148,7 +148,7 @@ func (r *streamRead) readAsGroup(s *stream, arg []byte, begin func()) error {
 func (c *consumer) deliver(entries []keyspace.Member, awaitsAck bool) error {
 	g, x := c.g, c.g.s.x
 	x.Out = resp.AppendArray(x.Out, len(entries))
-	err := forEach(x, entries, func(e keyspace.Member) error {
+	err := ForEach(x, entries, func(e keyspace.Member) error {
 		id := idNamed(e.Name)
 		g.s.replyEntry(id, e.Value)
 		if g.pass(id); awaitsAck {
@@ -173,7 +173,7 @@ func (c *consumer) readAgain(arg []byte, count int64) error {
 	s, x := c.g.s, c.g.s.x
 	owned := c.owned().list(c.owned().between(after.next(), greatestID).Edge(count, false))
 	x.Out = resp.AppendArray(x.Out, len(owned))
-	return forEach(x, owned, func(m keyspace.Member) error {
+	return ForEach(x, owned, func(m keyspace.Member) error {
 		d := c.g.listed(m.Name, nil)
 		_, fields, exists := s.entries().find(m.Name)
 		if !exists {
@@ -217,23 +217,23 @@ func blockOnStreams(args Args) (*Block, error) {
 const pinStream = "_xlast"
 
 // tellLastID is "_xlast key".
-func tellLastID(x *request, args Args) error {
-	return withStream(x, args[1], func(s *stream) error { return x.bulk(s.last.appendText(nil)) })
+func tellLastID(x *Request, args Args) error {
+	return withStream(x, args[1], func(s *stream) error { return x.Bulk(s.last.appendText(nil)) })
 }
 
 // countFollowing is "_xafter key id". A key of another type has none, and so wakes nobody.
-func countFollowing(x *request, args Args) error {
+func countFollowing(x *Request, args Args) error {
 	err := withStream(x, args[1], func(s *stream) error {
 		found, err := s.following(args[2])
-		return cmp.Or(err, x.integer(int64(found.Len())))
+		return cmp.Or(err, x.Integer(int64(found.Len())))
 	})
 	if errors.Is(err, keyspace.ErrWrongType) {
-		return x.integer(0)
+		return x.Integer(0)
 	}
 	return err
 }
 
 // countUnread is "_xunread key group".
-func countUnread(x *request, args Args) error {
-	return withGroup(x, args, func(g *streamGroup) error { return x.integer(int64(g.s.after(g.delivered).Len())) })
+func countUnread(x *Request, args Args) error {
+	return withGroup(x, args, func(g *streamGroup) error { return x.Integer(int64(g.s.after(g.delivered).Len())) })
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-func (x *request) loadString(key []byte) (keyspace.Head, error) {
+func (x *Request) loadString(key []byte) (keyspace.Head, error) {
 	h, err := x.Load(key)
 	if err == nil && h.Exists() && h.Kind != keyspace.StringKind {
 		err = keyspace.ErrWrongType
@@ -19,13 +19,13 @@ func (x *request) loadString(key []byte) (keyspace.Head, error) {
 }
 
 // replace makes a key a string that never expires.
-func (x *request) replace(h *keyspace.Head, value []byte) {
+func (x *Request) replace(h *keyspace.Head, value []byte) {
 	h.Record = keyspace.Record{Kind: keyspace.StringKind, Payload: value}
 	x.Save(h)
 }
 
 // update makes a key a string, and keeps its expiry if it exists.
-func (x *request) update(h *keyspace.Head, value []byte) {
+func (x *Request) update(h *keyspace.Head, value []byte) {
 	if !h.Exists() {
 		h.Expiry = 0
 	}
@@ -34,8 +34,8 @@ func (x *request) update(h *keyspace.Head, value []byte) {
 }
 
 // onString adapts a command whose first argument is a string's key.
-func onString(run func(*request, keyspace.Head, Args) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func onString(run func(*Request, keyspace.Head, Args) error) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		h, err := x.loadString(args[1])
 		if err != nil {
 			return err
@@ -44,26 +44,26 @@ func onString(run func(*request, keyspace.Head, Args) error) func(*request, Args
 	}
 }
 
-func get(x *request, h keyspace.Head, _ Args) error { return x.bulkOrNull(h.Payload, h.Exists()) }
+func get(x *Request, h keyspace.Head, _ Args) error { return x.bulkOrNull(h.Payload, h.Exists()) }
 
-func strlen(x *request, h keyspace.Head, _ Args) error { return x.integer(int64(len(h.Payload))) }
+func strlen(x *Request, h keyspace.Head, _ Args) error { return x.Integer(int64(len(h.Payload))) }
 
-func getdel(x *request, h keyspace.Head, _ Args) error {
+func getdel(x *Request, h keyspace.Head, _ Args) error {
 	if !h.Exists() {
 		return x.null()
 	}
 	value := h.Payload
 	x.Remove(&h)
-	return x.bulk(value)
+	return x.Bulk(value)
 }
 
-func getset(x *request, h keyspace.Head, args Args) error {
+func getset(x *Request, h keyspace.Head, args Args) error {
 	old := h
 	x.replace(&h, args[2])
 	return get(x, old, nil)
 }
 
-func delifeq(x *request, h keyspace.Head, args Args) error {
+func delifeq(x *Request, h keyspace.Head, args Args) error {
 	equal := h.Exists() && bytes.Equal(h.Payload, args[2])
 	if equal {
 		x.Remove(&h)
@@ -71,7 +71,7 @@ func delifeq(x *request, h keyspace.Head, args Args) error {
 	return x.boolean(equal)
 }
 
-func appendTo(x *request, h keyspace.Head, args Args) error {
+func appendTo(x *Request, h keyspace.Head, args Args) error {
 	if len(h.Payload)+len(args[2]) > MaxValueBytes {
 		return errValueSize
 	}
@@ -125,7 +125,7 @@ func parseSetOptions(args Args, allowed []string) (o setOptions, err error) {
 }
 
 // expiry returns the time that the options name, or zero.
-func (o *setOptions) expiry(x *request, name string) (cluster.Millis, error) {
+func (o *setOptions) expiry(x *Request, name string) (cluster.Millis, error) {
 	if o.time == nil {
 		return 0, nil
 	}
@@ -140,7 +140,7 @@ func (o *setOptions) expiry(x *request, name string) (cluster.Millis, error) {
 	return at, nil
 }
 
-func set(x *request, args Args) error {
+func set(x *Request, args Args) error {
 	o, err := parseSetOptions(args[3:], setWords)
 	if err != nil {
 		return err
@@ -148,13 +148,13 @@ func set(x *request, args Args) error {
 	return x.set("set", args[1], args[2], &o)
 }
 
-func setex(name, unit string) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func setex(name, unit string) func(*Request, Args) error {
+	return func(x *Request, args Args) error {
 		return x.set(name, args[1], args[3], &setOptions{lifetime: unit, time: args[2]})
 	}
 }
 
-func (x *request) set(name string, key, value []byte, o *setOptions) error {
+func (x *Request) set(name string, key, value []byte, o *setOptions) error {
 	expiry, err := o.expiry(x, name)
 	if err != nil {
 		return err
@@ -190,12 +190,12 @@ func (x *request) set(name string, key, value []byte, o *setOptions) error {
 	case o.get:
 		return get(x, old, nil)
 	case met:
-		return x.ok()
+		return x.OK()
 	}
 	return x.null()
 }
 
-func getex(x *request, args Args) error {
+func getex(x *Request, args Args) error {
 	o, err := parseSetOptions(args[2:], getexWords)
 	if err != nil {
 		return err
@@ -217,10 +217,10 @@ func getex(x *request, args Args) error {
 	} else if o.lifetime == "persist" && h.Expiry != 0 {
 		x.replace(&h, value)
 	}
-	return x.bulk(value)
+	return x.Bulk(value)
 }
 
-func mget(x *request, args Args) error {
+func mget(x *Request, args Args) error {
 	x.Out = resp.AppendArray(x.Out, len(args)-1)
 	for _, key := range args[1:] {
 		h, err := x.Load(key)
@@ -232,7 +232,7 @@ func mget(x *request, args Args) error {
 	return nil
 }
 
-func (x *request) setPairs(pairs Args) error {
+func (x *Request) setPairs(pairs Args) error {
 	for pair := range slices.Chunk(pairs, 2) {
 		h, err := x.Load(pair[0])
 		if err != nil {
@@ -243,18 +243,18 @@ func (x *request) setPairs(pairs Args) error {
 	return nil
 }
 
-func mset(x *request, args Args) error {
+func mset(x *Request, args Args) error {
 	if len(args)%2 == 0 {
 		return ArityError("mset")
 	}
 	if err := x.setPairs(args[1:]); err != nil {
 		return err
 	}
-	return x.ok()
+	return x.OK()
 }
 
 // msetnx is also SETNX.
-func msetnx(x *request, args Args) error {
+func msetnx(x *Request, args Args) error {
 	if len(args)%2 == 0 {
 		return ArityError("msetnx")
 	}
@@ -262,18 +262,18 @@ func msetnx(x *request, args Args) error {
 		if h, err := x.Load(pair[0]); err != nil {
 			return err
 		} else if h.Exists() {
-			return x.integer(0)
+			return x.Integer(0)
 		}
 	}
 	if err := x.setPairs(args[1:]); err != nil {
 		return err
 	}
-	return x.integer(1)
+	return x.Integer(1)
 }
 
 // incr returns INCR or INCRBY, by the number of arguments, or with a sign of -1 their opposites.
-func incr(sign int64) func(*request, Args) error {
-	return func(x *request, args Args) (err error) {
+func incr(sign int64) func(*Request, Args) error {
+	return func(x *Request, args Args) (err error) {
 		by := int64(1)
 		if len(args) > 2 {
 			if by, err = parseInt(args[2]); err != nil {
@@ -293,11 +293,11 @@ func incr(sign int64) func(*request, Args) error {
 		}
 		x.Scratch = strconv.AppendInt(x.Scratch[:0], sum, 10)
 		x.update(&h, x.Scratch)
-		return x.integer(sum)
+		return x.Integer(sum)
 	}
 }
 
-func incrbyfloat(x *request, h keyspace.Head, args Args) error {
+func incrbyfloat(x *Request, h keyspace.Head, args Args) error {
 	by, ok := parseFloat(args[2])
 	if !ok {
 		return errNotFloat
@@ -307,10 +307,10 @@ func incrbyfloat(x *request, h keyspace.Head, args Args) error {
 		return err
 	}
 	x.update(&h, sum)
-	return x.bulk(sum)
+	return x.Bulk(sum)
 }
 
-func getrange(x *request, args Args) error {
+func getrange(x *Request, args Args) error {
 	start, ok := resp.ParseInt(args[2])
 	end, ok2 := resp.ParseInt(args[3])
 	if !ok || !ok2 {
@@ -321,7 +321,7 @@ func getrange(x *request, args Args) error {
 		return err
 	}
 	if start < 0 && end < 0 && start > end {
-		return x.bulk(nil)
+		return x.Bulk(nil)
 	}
 	size := int64(len(h.Payload))
 	if start < 0 {
@@ -331,12 +331,12 @@ func getrange(x *request, args Args) error {
 		end = max(size+end, 0)
 	}
 	if end = min(end, size-1); start > end {
-		return x.bulk(nil)
+		return x.Bulk(nil)
 	}
-	return x.bulk(h.Payload[start : end+1])
+	return x.Bulk(h.Payload[start : end+1])
 }
 
-func setrange(x *request, args Args) error {
+func setrange(x *Request, args Args) error {
 	offset, err := parseInt(args[2])
 	if err != nil {
 		return err

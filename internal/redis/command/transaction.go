@@ -12,7 +12,7 @@ import (
 
 // watch is "_watch key". In an absent key's place it leaves a marker, which any
 // change to the key destroys. If that takes a write and this is a read, it replies nil.
-func watch(x *request, h keyspace.Head) error {
+func watch(x *Request, h keyspace.Head) error {
 	var until cluster.Millis
 	if !h.Exists() {
 		if h.Expiry < x.Now.Add(WatchLife) {
@@ -28,11 +28,11 @@ func watch(x *request, h keyspace.Head) error {
 		}
 		until = h.Expiry
 	}
-	return x.bulk(codec.AppendUints(codec.AppendBytes(nil, h.Name), uint64(h.DB), h.Stamp, uint64(until), x.fieldsLeft(&h)))
+	return x.Bulk(codec.AppendUints(codec.AppendBytes(nil, h.Name), uint64(h.DB), h.Stamp, uint64(until), x.fieldsLeft(&h)))
 }
 
 // fieldsLeft counts a hash's fields, which can expire without changing its stamp.
-func (x *request) fieldsLeft(h *keyspace.Head) uint64 {
+func (x *Request) fieldsLeft(h *keyspace.Head) uint64 {
 	if h.Kind.Family() != keyspace.HashKind {
 		return 0
 	}
@@ -69,10 +69,10 @@ func WatchedRow(token []byte) []byte {
 }
 
 // exec is "_exec watches command...". A ONCE comes before the watches, which its first run may have broken.
-func exec(x *request, args Args) error {
+func exec(x *Request, args Args) error {
 	o, others, err := transactionOnce(args[2:])
 	run := func() (bool, error) {
-		if same, err := watchesHold(x, args[1]); !same {
+		if same, err := WatchesHold(x, args[1]); !same {
 			return false, err
 		}
 		return true, runQueued(x, args[2:], o != nil)
@@ -85,12 +85,12 @@ func exec(x *request, args Args) error {
 	return err
 }
 
-// watchesHold reports whether watched keys are unchanged. If one has changed, it replies nil.
-func watchesHold(x *request, tokens []byte) (bool, error) {
+// WatchesHold reports whether watched keys are unchanged. If one has changed, it replies nil.
+func WatchesHold(x *Request, tokens []byte) (bool, error) {
 	for r := codec.NewReader(tokens); r.More(); {
 		key, db, stamp, until, fields := readToken(&r)
 		if r.Err() != nil || db >= Databases {
-			return false, errMalformed
+			return false, ErrMalformed
 		}
 		h, err := x.LoadIn(keyspace.DB(db), key)
 		if err != nil {
@@ -114,7 +114,7 @@ func Discarded(cause error) error {
 
 // runQueued runs a transaction's commands. One that is past a limit fails them all.
 // With a token so does an unknown script, since no repeat could make up for it.
-func runQueued(x *request, commands [][]byte, hasToken bool) error {
+func runQueued(x *Request, commands [][]byte, hasToken bool) error {
 	x.Out = resp.AppendArray(x.Out, len(commands))
 	var queued Args
 	var sources Sources
@@ -125,7 +125,7 @@ func runQueued(x *request, commands [][]byte, hasToken bool) error {
 		}
 		x.Work -= repeated / sourceBytesPerWork // it is compiled by now
 		if standsAlone(queued) {
-			_ = x.ok()
+			_ = x.OK()
 			continue
 		}
 		failure := try(x, LookupQueued(queued[0]), queued)

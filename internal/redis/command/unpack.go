@@ -40,7 +40,7 @@ func firstInDB(body []byte) (db DB, args Args) {
 // firstIn returns no words if the command is malformed.
 func firstIn(encoded []byte) Args {
 	r := codec.NewReader(encoded)
-	if args, err := readArgs(&r, nil); err == nil {
+	if args, err := ReadArgs(&r, nil); err == nil {
 		return args
 	}
 	return nil

@@ -29,7 +29,7 @@ func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (
 func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
 	x := e.begin(c)
 	defer survive(x, &c.Err)
-	x.Divide(d, step, pactName, leasesName, refilledName, horizonName)
+	x.Divide(d, step, keyspace.PactName, leasesName, keyspace.RefilledName, horizonName)
 	x.Call = nil
 }
 
@@ -42,7 +42,7 @@ func (e *Evaluator) Recount(c *eval.Call) {
 }
 
 // housekeeper implements keyspace.Housekeeper.
-type housekeeper struct{ x *request }
+type housekeeper struct{ x *Request }
 
 func (k housekeeper) Spares(h keyspace.Head) bool { return spared(k.x, &h) }
 

@@ -11,13 +11,12 @@ import (
 
 // flushStep is "_flush from [all]", for this database, or for all and the tokens too. It replies with
 // where to go on, or an empty string.
-func flushStep(x *request, args Args) error {
-	notes{x}.deleteLast()
-	if err := (marks{x}).breakSeal(); err != nil {
+func flushStep(x *Request, args Args) error {
+	if err := endRestores(x); err != nil {
 		return err
 	}
 	if len(args) == 2 && x.StoredKeys()[x.DB].Keys == 0 {
-		return x.bulk(nil)
+		return x.Bulk(nil)
 	}
 	next, err := x.RemoveSome(args[1], func(h *keyspace.Head) bool {
 		all := len(args) > 2
@@ -28,13 +27,27 @@ func flushStep(x *request, args Args) error {
 	} else if next == nil {
 		x.TidyCounts()
 	}
-	return x.bulk(next)
+	return x.Bulk(next)
+}
+
+// endRestores deletes the rows by which a restore notices a flush: the shard's seal, and the note if this is its shard.
+func endRestores(x *Request) error {
+	if x.Span.Contains(cluster.AppendRowPrefix(nil, cluster.Hash([]byte(keyspace.NoteName)))) {
+		if note, err := x.LoadRow(keyspace.ScriptRows, []byte(keyspace.NoteName)); err == nil {
+			x.SaveUntil(&note, x.Now)
+		}
+	}
+	seal, err := x.ShardRow(keyspace.SealName)
+	if err == nil {
+		x.SaveUntil(&seal, x.Now)
+	}
+	return err
 }
 
 // scanStep is "_scan from options...". It replies with where to go on, or an empty
 // string at the shard's end, how many keys it looked at, and those that matched.
 // From within a slot, it goes no further than that slot's end.
-func scanStep(x *request, args Args) error {
+func scanStep(x *Request, args Args) error {
 	o, err := parseScanOptions(args[2:], keyspace.Absent)
 	if err != nil {
 		return err
@@ -74,12 +87,12 @@ func scanStep(x *request, args Args) error {
 const countKeysAtOnce = 3000
 
 // countStored is "_count". It includes expired keys that are not yet swept.
-func countStored(x *request, _ Args) error { return x.integer(x.Keys + x.AddedKeys) }
+func countStored(x *Request, _ Args) error { return x.Integer(x.Keys + x.AddedKeys) }
 
 // censusStep is "_census from expiring". It replies with where to go on, or an empty
 // string, and then its share of a Census. With "stored" for expiring, it only looks
 // up the shard's counts, which include expired keys that are not yet swept.
-func censusStep(x *request, args Args) error {
+func censusStep(x *Request, args Args) error {
 	var c Census
 	var next []byte
 	due := cluster.Earliest(x.Due, x.NextExpiry)

@@ -11,12 +11,13 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 func TestAGetBehindASetThatAShutShardRefusesReadsItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		pact := command.Pact{Job: 1, Runner: 1, Stage: command.Following}
+		pact := ingest.Pact{Job: 1, Runner: 1, Stage: ingest.Following}
 		w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("k")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
 		s := w.dial()
 		s.ask("set k v", "get k", "incr k", "exists k")

@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 func (w *world) stall(d time.Duration) {
@@ -466,7 +467,7 @@ func TestARepeatedReadSeesNoWriteBehindIt(t *testing.T) {
 func TestAShutShardServesTheReadsBetweenPatientWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
-		pact := command.Pact{Job: 1, Runner: 1, Stage: command.Following}
+		pact := ingest.Pact{Job: 1, Runner: 1, Stage: ingest.Following}
 		w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("rq:n")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
 		s := w.dial()
 		s.ask("incr rq:n", "exists rq:n", "incr rq:n")

@@ -7,6 +7,8 @@ import "bytes"
 const (
 	// OfRun is added to that number if the restore keeps its keys apart from those of other runs.
 	OfRun = 0x80
+	// OfFollow starts a row of a follow of another server.
+	OfFollow = 0xf9
 	// OfAlarm starts an alarm, which wakes the sweep when a key expires.
 	OfAlarm = 0xfa
 	// OfEvent starts an event among a transaction's staged changes. It is never stored.
@@ -20,6 +22,19 @@ const (
 	// OfMark starts a restore's progress.
 	OfMark = 0xff
 )
+
+// These rows belong to restores and follows, but splits or flushes have to know them too.
+var (
+	// PactName names a shard's record of its latest follow. A child inherits it.
+	PactName = []byte{OfFollow}
+	// RefilledName names the row that says that a recreated shard has its keys again. A child inherits it.
+	RefilledName = []byte{OfNote, 'r'}
+	// SealName names the row by which a restore notices a flush, since every step of one deletes it.
+	SealName = []byte{OfMark, 0, 0}
+)
+
+// NoteName names a restore's note, which a flush deletes. It lies among the ScriptRows, where no SHA-1 can clash with it.
+const NoteName = "restore"
 
 // AlarmKeyOffset is where an alarm's name has its key's row, after OfAlarm, a time and an OwnerID.
 const AlarmKeyOffset = 1 + 8 + IDLen

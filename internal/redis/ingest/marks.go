@@ -1,4 +1,4 @@
-package command
+package ingest
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -13,9 +14,6 @@ import (
 // A restore sends a shard its keys in a fixed order, as one or more streams. Each write of keys also
 // stores how far its stream has got. So a write that is repeated, and a job that is run again, can
 // tell a key that was never written from one that somebody has deleted or changed since.
-
-// markLife outlasts the note of any job that may be resumed.
-const markLife = 2 * NoteLife
 
 // Stream names a sequence of keys for one shard.
 type Stream struct{ Job, Part uint64 }
@@ -56,7 +54,7 @@ func (l *Load) encode() []byte {
 
 func decodeLoad(b []byte) (l Load, err error) {
 	word, rest, more := bytes.Cut(b, []byte{' '})
-	if l.Overwrite = Is(word, "true"); !more {
+	if l.Overwrite = command.Is(word, "true"); !more {
 		return l, nil
 	}
 	r := codec.NewReader(rest)
@@ -64,19 +62,11 @@ func decodeLoad(b []byte) (l Load, err error) {
 	if r.More() {
 		l.Lease = r.Uint()
 	}
-	return l, malformedIf(r.Err())
-}
-
-// stagedName names the head under which a key is built.
-func (l *Load) stagedName(e *Entry) []byte {
-	if l.Run == 0 {
-		return append([]byte{byte(e.DB)}, e.Name...)
-	}
-	return append(binary.BigEndian.AppendUint64([]byte{keyspace.OfRun | byte(e.DB)}, l.Run), e.Name...)
+	return l, command.MalformedIf(r.Err())
 }
 
 // marks is a request's use of the rows that restores keep at a shard's first hash.
-type marks struct{ x *request }
+type marks struct{ x *command.Request }
 
 // receipt loads the row which says that the write with some stamp was a stream's.
 // A stream that overwrites leaves one for each of its writes.
@@ -103,14 +93,14 @@ func (m marks) advance(l *Load) (bool, error) {
 		return false, err
 	}
 	h.Kind, h.Payload = keyspace.StringKind, codec.AppendUints(nil, l.Mark.Position, l.Mark.Refused)
-	m.x.SaveUntil(&h, m.x.Now.Add(markLife))
+	m.x.SaveUntil(&h, m.x.Now.Add(command.MarkLife))
 	if l.Overwrite {
 		receipt, err := m.receipt(l.Stream.name(), h.Stamp)
 		if err != nil {
 			return false, err
 		}
 		receipt.Kind = keyspace.StringKind
-		m.x.SaveUntil(&receipt, m.x.Now.Add(markLife))
+		m.x.SaveUntil(&receipt, m.x.Now.Add(command.MarkLife))
 	}
 	return true, nil
 }
@@ -122,15 +112,15 @@ type Fate struct {
 }
 
 // MarkOf returns how far a stream has got.
-func (k Keyspace) MarkOf(shard cluster.HashRange, s Stream) (Mark, error) {
-	mark, _, err := k.askRestored(shard, 0, s, nil)
+func MarkOf(k command.Keyspace, shard cluster.HashRange, s Stream) (Mark, error) {
+	mark, _, err := askRestored(k, shard, 0, s, nil)
 	return mark, err
 }
 
 // FateOf looks up the keys of some entries, which may weigh RestoreWeight together.
-func (k Keyspace) FateOf(shard cluster.HashRange, s Stream, entries []Entry) (all Fate, err error) {
+func FateOf(k command.Keyspace, shard cluster.HashRange, s Stream, entries []command.Entry) (all Fate, err error) {
 	for db, names := range namesByDB(entries) {
-		_, some, err := k.askRestored(shard, db, s, names)
+		_, some, err := askRestored(k, shard, db, s, names)
 		if err != nil {
 			return all, err
 		}
@@ -139,8 +129,8 @@ func (k Keyspace) FateOf(shard cluster.HashRange, s Stream, entries []Entry) (al
 	return all, nil
 }
 
-func namesByDB(entries []Entry) map[DB]Args {
-	names := map[DB]Args{}
+func namesByDB(entries []command.Entry) map[command.DB]command.Args {
+	names := map[command.DB]command.Args{}
 	for i := range entries {
 		e := &entries[i]
 		names[e.DB] = append(names[e.DB], e.Name)
@@ -149,9 +139,9 @@ func namesByDB(entries []Entry) map[DB]Args {
 }
 
 // StampsOf returns those of the last writes to the keys of some entries, if they exist.
-func (k Keyspace) StampsOf(shard cluster.HashRange, entries []Entry) (stamps []uint64, err error) {
+func StampsOf(k command.Keyspace, shard cluster.HashRange, entries []command.Entry) (stamps []uint64, err error) {
 	for db, names := range namesByDB(entries) {
-		v, err := k.Ask(shard, false, db.In(append(Words("_stamps"), names...)))
+		v, err := k.Ask(shard, false, db.In(append(command.Words("_stamps"), names...)))
 		if err != nil {
 			return nil, err
 		}
@@ -161,9 +151,9 @@ func (k Keyspace) StampsOf(shard cluster.HashRange, entries []Entry) (stamps []u
 }
 
 // NotOf returns those of some stamps that are not of a stream's writes to a shard.
-func (k Keyspace) NotOf(shard cluster.HashRange, s Stream, stamps []uint64) ([]uint64, error) {
+func NotOf(k command.Keyspace, shard cluster.HashRange, s Stream, stamps []uint64) ([]uint64, error) {
 	encoded, _ := binary.Append(nil, binary.BigEndian, stamps) // which have a fixed size
-	v, err := k.Ask(shard, false, Args{[]byte("_foreign"), s.name(), encoded})
+	v, err := k.Ask(shard, false, command.Args{[]byte("_foreign"), s.name(), encoded})
 	return readStamps(v.Text), err
 }
 
@@ -175,7 +165,7 @@ func readStamps(b []byte) (stamps []uint64) {
 }
 
 // tellStamps is "_stamps key...".
-func tellStamps(x *request, args Args) error {
+func tellStamps(x *command.Request, args command.Args) error {
 	var stamps []byte
 	for _, key := range args[1:] {
 		if h, err := x.Load(key); err != nil {
@@ -189,7 +179,7 @@ func tellStamps(x *request, args Args) error {
 }
 
 // foreignStamps is "_foreign stream stamps". It replies with those that have no receipt.
-func foreignStamps(x *request, args Args) error {
+func foreignStamps(x *command.Request, args command.Args) error {
 	var foreign []byte
 	for _, stamp := range readStamps(args[2]) {
 		if receipt, err := (marks{x}).receipt(args[1], stamp); err != nil {
@@ -202,8 +192,8 @@ func foreignStamps(x *request, args Args) error {
 	return nil
 }
 
-func (k Keyspace) askRestored(shard cluster.HashRange, db DB, s Stream, keys Args) (Mark, Fate, error) {
-	v, err := k.Ask(shard, false, db.In(append(Args{[]byte("_restored"), s.name()}, keys...)))
+func askRestored(k command.Keyspace, shard cluster.HashRange, db command.DB, s Stream, keys command.Args) (Mark, Fate, error) {
+	v, err := k.Ask(shard, false, db.In(append(command.Args{[]byte("_restored"), s.name()}, keys...)))
 	if err != nil {
 		return Mark{}, Fate{}, err
 	} else if len(v.Items) != 4 {
@@ -213,7 +203,7 @@ func (k Keyspace) askRestored(shard cluster.HashRange, db DB, s Stream, keys Arg
 }
 
 // restored is "_restored stream key...". It replies with a Mark and a Fate.
-func restored(x *request, args Args) error {
+func restored(x *command.Request, args command.Args) error {
 	last, mark, err := marks{x}.load(args[1])
 	if err != nil {
 		return err
@@ -240,7 +230,7 @@ func restored(x *request, args Args) error {
 	}
 	x.Out = resp.AppendArray(x.Out, 4)
 	for _, n := range []int64{int64(mark.Position), int64(mark.Refused), fate.Missing, fate.Changed} {
-		_ = x.integer(n)
+		_ = x.Integer(n)
 	}
 	return nil
 }

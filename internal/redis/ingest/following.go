@@ -1,27 +1,25 @@
-package command
+package ingest
 
 import (
 	"bytes"
 	"cmp"
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
-	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// This file is a shard's side of following another server (ops/follow). The shard is shut meanwhile: it takes no
-// client's write, and its sweep spares keys. One row, its Pact, says who may write instead, and how far each of the
+// This file is a shard's side of following another server (ops/follow). The shard is shut meanwhile (command/door.go).
+// One row, its Pact, says who may write instead, and how far each of the
 // source's parts has got. A child inherits both.
 
 // The refusals of a shard that follows, or has followed.
 const (
-	ErrShut        resp.Error = "READONLY The cluster is following another server, and takes no writes until that is cut over or abandoned"
 	ErrFollowEnded resp.Error = "ERR the follow has been cut over or abandoned"
 	ErrSuperseded  resp.Error = "ERR another follower has taken over"
 	ErrHoldsKeys   resp.Error = "ERR the cluster holds keys, and a follow needs an empty one"
@@ -34,10 +32,7 @@ const MaxParts = 1000
 // watchedRun is the Load.Run of entries with tokens, which keeps their pieces apart from the follower's.
 const watchedRun = 1
 
-// ofFollow starts the names of a follow's heads, among keyspace.StagedRows.
-const ofFollow = 0xf9
-
-var pactName, planName, cutOverName = []byte{ofFollow}, []byte{ofFollow, 1}, []byte{ofFollow, 2}
+var planName, cutOverName = []byte{keyspace.OfFollow, 1}, []byte{keyspace.OfFollow, 2}
 
 // Stage is how far a follow has come in one shard.
 type Stage uint8
@@ -73,15 +68,15 @@ func DecodePact(b []byte) Pact {
 }
 
 // Enter is a write that brings a shard to the pact's Stage, and replies with the shard's own. It is safe to repeat.
-func (p *Pact) Enter() Args { return Args{[]byte("_pact"), p.encode()} }
+func (p *Pact) Enter() command.Args { return command.Args{[]byte("_pact"), p.encode()} }
 
 // PlanArgs is a read that replies with a shard's Pact, and with what SavePlan has left there.
-func PlanArgs() Args { return Words("_planned") }
+func PlanArgs() command.Args { return command.Words("_planned") }
 
 // SwapCutOver is a write that replaces a cut-over's own notes if they are as expected, and then also enters a pact, unless that is nil.
 // It replies with the notes that it leaves.
-func SwapCutOver(expected, notes []byte, enter *Pact) Args {
-	args := Args{[]byte("_cutover"), expected, notes}
+func SwapCutOver(expected, notes []byte, enter *Pact) command.Args {
+	args := command.Args{[]byte("_cutover"), expected, notes}
 	if enter != nil {
 		args = append(args, enter.encode())
 	}
@@ -91,16 +86,16 @@ func SwapCutOver(expected, notes []byte, enter *Pact) Args {
 // Author is who sends changes: a Pact's Runner, for one part.
 type Author struct{ Runner, Part uint64 }
 
-func (a Author) args(name string, position uint64, rest ...[]byte) Args {
-	return append(Args{[]byte(name), codec.AppendUints(nil, a.Runner, a.Part, position)}, rest...)
+func (a Author) args(name string, position uint64, rest ...[]byte) command.Args {
+	return append(command.Args{[]byte(name), codec.AppendUints(nil, a.Runner, a.Part, position)}, rest...)
 }
 
 // SavePlan is a write that stores the follower's own notes.
-func (a Author) SavePlan(plan []byte) Args { return a.args("_plan", 0, plan) }
+func (a Author) SavePlan(plan []byte) command.Args { return a.args("_plan", 0, plan) }
 
 // Apply is a write that makes those of some changes which the shard lacks, or fails and makes none.
 // The shard must have all the part's earlier ones.
-func (a Author) Apply(changes []Change) Args {
+func (a Author) Apply(changes []Change) command.Args {
 	var b []byte
 	for i := range changes {
 		c := &changes[i]
@@ -111,19 +106,19 @@ func (a Author) Apply(changes []Change) Args {
 
 // Stamp is a change that touches no key, and replies with its stamp. Every key that a later change writes gets a higher one.
 // No change with a lower position lands after it.
-func (a Author) Stamp(position uint64) Args { return a.args("_stamp", position) }
+func (a Author) Stamp(position uint64) command.Args { return a.args("_stamp", position) }
 
 // Wiped says which keys a wipe deletes.
 type Wiped struct {
 	// DB is one database, or Databases for all.
-	DB    DB
+	DB    command.DB
 	Slots *SlotSet
 	// UpTo, unless it is zero, spares the keys with a higher stamp.
 	UpTo uint64
 }
 
 // Wipe is one step of a change that deletes keys. It replies with where to go on from, or an empty string.
-func (a Author) Wipe(position uint64, keys Wiped, from []byte) Args {
+func (a Author) Wipe(position uint64, keys Wiped, from []byte) command.Args {
 	args := a.args("_wipe", position, []byte{byte(keys.DB)}, keys.Slots[:], from)
 	if keys.UpTo != 0 {
 		args = append(args, codec.AppendUints(nil, keys.UpTo))
@@ -132,7 +127,7 @@ func (a Author) Wipe(position uint64, keys Wiped, from []byte) Args {
 }
 
 // SlotSet is some of Redis Cluster's hash slots.
-type SlotSet [RedisSlots / 8]byte
+type SlotSet [command.RedisSlots / 8]byte
 
 // Add takes in a slot.
 func (s *SlotSet) Add(slot int) { s[slot/8] |= 1 << (slot % 8) }
@@ -153,35 +148,35 @@ type Change struct {
 }
 
 // ChangeBy returns the change that runs a command on the tag of a key.
-func ChangeBy(db DB, key []byte, args Args) Change {
-	encoded := Append([]byte{byte(db)}, args...)
-	return Change{Hash: cluster.Hash(key), Weight: len(encoded) + MemberWeight*(1+len(args)/2), encoded: encoded}
+func ChangeBy(db command.DB, key []byte, args command.Args) Change {
+	encoded := command.Append([]byte{byte(db)}, args...)
+	return Change{Hash: cluster.Hash(key), Weight: len(encoded) + command.MemberWeight*(1+len(args)/2), encoded: encoded}
 }
 
-// Changes yields those that replace a key by a valid entry. A key's entries must come in order.
+// ChangesOf yields those that replace a key by a valid entry. A key's entries must come in order.
 // Given tokens of the key, as from Watch, they have no effect once it has changed.
-func (e *Entry) Changes(tokens ...[]byte) iter.Seq[Change] {
+func ChangesOf(e *command.Entry, tokens ...[]byte) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		e.pieces(func(piece Entry) bool {
-			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: Append([]byte{Databases}, append(Args{piece.Append(nil)}, tokens...)...)})
+		e.Pieces(func(piece command.Entry) bool {
+			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: command.Append([]byte{command.Databases}, append(command.Args{piece.Append(nil)}, tokens...)...)})
 		})
 	}
 }
 
 // Timeless returns a read that runs another as if no lifetime had ended.
-func Timeless(args Args) Args { return append(Words("_timeless"), args...) }
+func Timeless(args command.Args) command.Args { return append(command.Words("_timeless"), args...) }
 
 // timeless is "_timeless command...".
-func timeless(x *request, args Args) error {
+func timeless(x *command.Request, args command.Args) error {
 	if x.Writable || x.Following {
-		return errMalformed
+		return command.ErrMalformed
 	}
 	defer follower{x}.begin()()
-	return x.run(lookup(args[1]), args[1:])
+	return x.Run(command.LookupAny(args[1]), args[1:])
 }
 
 // follower is a request's use of a follow's rows.
-type follower struct{ x *request }
+type follower struct{ x *command.Request }
 
 // begin lets commands pass the door, and keeps lifetimes from ending, until its result is called.
 func (f follower) begin() (end func()) {
@@ -190,42 +185,14 @@ func (f follower) begin() (end func()) {
 	return func() { x.Following, x.Notify = false, notify }
 }
 
-// passesDoor reports whether a shut shard takes a write. These change no key, or finish what began before it was shut.
-func (s *Spec) passesDoor() bool {
-	return slices.Contains([]string{"_pact", "_cutover", "_plan", "_follow", "_stamp", "_wipe", "_apply", "_load", "_listen", "_notify", "_events", "_refilled"}, s.Name)
-}
-
-// runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
-// A write that would change nothing is refused too, since the source would never learn of it.
-func runShutOut(x *request, spec *Spec, args Args) error {
-	if read := recordedRead(spec, args); read != nil { // no write behind it can apply, so it needs no record
-		return x.run(Lookup(read[0]), read)
-	}
-	if spec.Has(Write) {
-		return ErrShut
-	}
-	before := x.Savepoint()
-	err := runAdmitted(x, spec, args)
-	if len(x.Tx.Changes()) > before.Changes {
-		x.Undo(before)
-		return cmp.Or(err, error(ErrShut))
-	}
-	return err
-}
-
-// spared reports whether the sweep must leave a head alone, however long ago it expired.
-func spared(x *request, h *keyspace.Head) bool {
-	return (x.Shut && h.Class == keyspace.KeyRows) || awaitsHorizon(x, h)
-}
-
 func (f follower) store(h *keyspace.Head, payload []byte) {
 	h.Kind, h.Payload = keyspace.StringKind, payload
 	f.x.Save(h)
 }
 
 // enterPact is "_pact pact".
-func enterPact(x *request, args Args) error {
-	h, err := x.ShardRow(pactName)
+func enterPact(x *command.Request, args command.Args) error {
+	h, err := x.ShardRow(keyspace.PactName)
 	own, asked := DecodePact(h.Payload), DecodePact(args[1])
 	switch {
 	case err != nil:
@@ -243,17 +210,17 @@ func enterPact(x *request, args Args) error {
 	}
 	if x.Door = eval.Shuts; asked.Stage == Open {
 		x.Door = eval.Opens
-		if err := beginArming(x, EventKinds(x.Notify)); err != nil {
+		if err := command.BeginArming(x, command.EventKinds(x.Notify)); err != nil {
 			return err
 		}
 	}
 	asked.Runner = max(asked.Runner, own.Runner)
 	follower{x}.store(&h, asked.encode())
-	return x.bulk(h.Payload)
+	return x.Bulk(h.Payload)
 }
 
 // swapCutOver is "_cutover expected notes [pact]".
-func swapCutOver(x *request, args Args) error {
+func swapCutOver(x *command.Request, args command.Args) error {
 	h, err := x.ShardRow(cutOverName)
 	switch replied := len(x.Out); {
 	case err != nil:
@@ -261,7 +228,7 @@ func swapCutOver(x *request, args Args) error {
 	case !x.Operator:
 		return errNoOperator
 	case !bytes.Equal(h.Payload, args[1]) || bytes.Equal(args[1], args[2]):
-		return x.bulk(h.Payload)
+		return x.Bulk(h.Payload)
 	case len(args) > 3:
 		if err := enterPact(x, args[2:]); err != nil {
 			return err
@@ -269,29 +236,29 @@ func swapCutOver(x *request, args Args) error {
 		x.Out = x.Out[:replied]
 	}
 	follower{x}.store(&h, args[2])
-	return x.bulk(h.Payload)
+	return x.Bulk(h.Payload)
 }
 
 // tellPlan is "_planned".
-func tellPlan(x *request, _ Args) error {
+func tellPlan(x *command.Request, _ command.Args) error {
 	x.Out = resp.AppendArray(x.Out, 2)
-	return forEach(x, Args{pactName, planName}, func(name []byte) error {
+	return command.ForEach(x, command.Args{keyspace.PactName, planName}, func(name []byte) error {
 		h, err := x.ShardRow(name)
-		if bytes.Equal(name, pactName) && x.Shut {
+		if bytes.Equal(name, keyspace.PactName) && x.Shut {
 			p := DecodePact(h.Payload)
 			p.Stage = cmp.Or(p.Stage, Ending) // a recovery has shut it, and no follower has come since
 			h.Payload = p.encode()
 		}
-		return cmp.Or(err, x.bulk(h.Payload))
+		return cmp.Or(err, x.Bulk(h.Payload))
 	})
 }
 
 // authored adapts a command whose first argument is from Author.args. It may raise its part's position, which is stored with its changes.
-func authored(run func(x *request, reached *uint64, position uint64, args Args) error) func(*request, Args) error {
-	return func(x *request, args Args) error {
+func authored(run func(x *command.Request, reached *uint64, position uint64, args command.Args) error) func(*command.Request, command.Args) error {
+	return func(x *command.Request, args command.Args) error {
 		r := codec.NewReader(args[1])
 		a, position := Author{r.Uint(), r.Uint()}, r.Uint()
-		h, err := x.ShardRow(pactName)
+		h, err := x.ShardRow(keyspace.PactName)
 		p := DecodePact(h.Payload)
 		switch {
 		case err != nil:
@@ -299,7 +266,7 @@ func authored(run func(x *request, reached *uint64, position uint64, args Args) 
 		case !x.Operator:
 			return errNoOperator
 		case r.Err() != nil || a.Part >= MaxParts:
-			return errMalformed
+			return command.ErrMalformed
 		case p.Stage != Following:
 			return ErrFollowEnded
 		case p.Runner != a.Runner:
@@ -316,59 +283,59 @@ func authored(run func(x *request, reached *uint64, position uint64, args Args) 
 }
 
 // savePlan is "_plan author plan".
-func savePlan(x *request, _ *uint64, _ uint64, args Args) error {
+func savePlan(x *command.Request, _ *uint64, _ uint64, args command.Args) error {
 	h, err := x.ShardRow(planName)
 	if err != nil {
 		return err
 	}
 	follower{x}.store(&h, args[0])
-	return x.ok()
+	return x.OK()
 }
 
 // followChanges is "_follow author changes".
-func followChanges(x *request, reached *uint64, _ uint64, args Args) (err error) {
-	var words Args
+func followChanges(x *command.Request, reached *uint64, _ uint64, args command.Args) (err error) {
+	var words command.Args
 	for r := codec.NewReader(args[0]); r.More(); {
 		position, partial, db := r.Uint(), r.Bool(), r.Uint()
-		if words, err = readArgs(&r, words); err != nil || db > Databases {
-			return errMalformed
+		if words, err = command.ReadArgs(&r, words); err != nil || db > command.Databases {
+			return command.ErrMalformed
 		} else if position <= *reached {
 			continue
 		}
-		if err := cmp.Or(follower{x}.change(DB(db), words), x.Exceeded()); err != nil {
+		if err := cmp.Or(follower{x}.change(command.DB(db), words), x.Exceeded()); err != nil {
 			return err
 		} else if !partial {
 			*reached = position
 		}
 	}
-	return x.ok()
+	return x.OK()
 }
 
 // change makes one, and names it if that fails.
-func (f follower) change(db DB, words Args) error {
+func (f follower) change(db command.DB, words command.Args) error {
 	x, replied := f.x, len(f.x.Out)
-	if db == Databases {
-		e, err := DecodeEntry(words[0])
+	if db == command.Databases {
+		e, err := command.DecodeEntry(words[0])
 		if err != nil || !e.IsKey() {
-			return errMalformed
+			return command.ErrMalformed
 		}
-		r := restorer{x: x, Load: Load{Overwrite: true}}
+		r := command.NewRestorer(x, command.RestoreRules{Overwrite: true})
 		for _, token := range words[1:] {
-			if same, err := watchesHold(x, token); !same {
+			if same, err := command.WatchesHold(x, token); !same {
 				x.Out = x.Out[:replied]
 				return err
 			}
 			r.Run = watchedRun
 		}
-		if err := r.apply(&e); err != nil {
-			return Errorf("the key %.128q in database %d: %v", e.Name, e.DB, err)
+		if err := r.Apply(&e); err != nil {
+			return command.Errorf("the key %.128q in database %d: %v", e.Name, e.DB, err)
 		}
 		return nil
 	}
 	x.DB = keyspace.DB(db)
 	borrowed := x.Borrowed()
-	if err := x.run(Lookup(words[0]), words); err != nil {
-		return Errorf("%.128q in database %d: %v", words[:min(len(words), 2)], db, err)
+	if err := x.Run(command.Lookup(words[0]), words); err != nil {
+		return command.Errorf("%.128q in database %d: %v", words[:min(len(words), 2)], db, err)
 	}
 	x.Out = x.Out[:replied]
 	x.GiveBack(borrowed)
@@ -376,53 +343,29 @@ func (f follower) change(db DB, words Args) error {
 }
 
 // tellStamp is "_stamp author".
-func tellStamp(x *request, reached *uint64, position uint64, _ Args) error {
+func tellStamp(x *command.Request, reached *uint64, position uint64, _ command.Args) error {
 	*reached = max(*reached, position)
-	return x.integer(int64(x.Stamp))
+	return x.Integer(int64(x.Stamp))
 }
 
 // wipeStep is "_wipe author db slots from [upTo]".
-func wipeStep(x *request, reached *uint64, position uint64, args Args) error {
+func wipeStep(x *command.Request, reached *uint64, position uint64, args command.Args) error {
 	if len(args[0]) != 1 || len(args[1]) != len(SlotSet{}) {
-		return errMalformed
+		return command.ErrMalformed
 	} else if position <= *reached {
-		return x.bulk(nil)
+		return x.Bulk(nil)
 	}
-	db, slots := DB(args[0][0]), (*SlotSet)(args[1])
+	db, slots := command.DB(args[0][0]), (*SlotSet)(args[1])
 	upTo := uint64(math.MaxUint64)
 	if len(args) > 3 {
 		r := codec.NewReader(args[3])
 		upTo = r.Uint()
 	}
 	next, err := x.RemoveSome(args[2], func(h *keyspace.Head) bool {
-		return h.Class == keyspace.KeyRows && h.Stored.Stamp <= upTo && (db == Databases || db == DB(h.DB)) && slots.Has(RedisSlot(h.Name))
+		return h.Class == keyspace.KeyRows && h.Stored.Stamp <= upTo && (db == command.Databases || db == command.DB(h.DB)) && slots.Has(command.RedisSlot(h.Name))
 	})
 	if *reached = position - 1; next == nil { // no request that was given up may land between two steps
 		*reached = position
 	}
-	return cmp.Or(err, x.bulk(next))
-}
-
-// WorkOut runs a command on nothing but some whole entries, none of which expires, and returns the reply to a read that follows.
-func WorkOut(entries []Entry, args Args, read []byte) ([]byte, error) {
-	e, stored := NewEvaluator(nil), rows.Overlay{Top: rows.NewLayer(), Base: rows.Empty{}}
-	call := func(stamp int, write bool) *eval.Call {
-		c := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: cluster.BuildFormats.Oldest, Lane: eval.Long, Stamp: uint64(stamp)}
-		c.Tx.Begin(stored)
-		return c
-	}
-	stamp := 1
-	for i := range entries {
-		for piece := range entries[i].pieces {
-			r := restorer{x: e.begin(call(stamp, true)), Load: Load{Overwrite: true}}
-			if err := r.apply(&piece); err != nil {
-				return nil, err
-			}
-			stamp++
-		}
-	}
-	if _, err := Reply(e.Evaluate(call(stamp, true), Body(args))); err != nil {
-		return nil, err
-	}
-	return e.Evaluate(call(0, false), read), nil
+	return cmp.Or(err, x.Bulk(next))
 }

@@ -1,8 +1,9 @@
-package command
+package ingest
 
 import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
@@ -10,30 +11,29 @@ import (
 // A later run records itself, and then ousts its kin's leases. An earlier one takes a lease, and then looks at the record.
 // So either it sees that it has been replaced, or its lease is ended.
 
-// Kin names the runs that replace each other. It is not zero.
-type Kin uint64
-
 // Runner returns a kin's latest run, or zero.
-func (k Keyspace) Runner(kin Kin) (uint64, error) { return k.askRunner(false, kin, 0, 0) }
-
-// SwapRunner records a run if the latest is still some other, and returns the one that it found.
-func (k Keyspace) SwapRunner(kin Kin, other, run uint64) (uint64, error) {
-	return k.askRunner(true, kin, other, run)
+func Runner(k command.Keyspace, kin command.Kin) (uint64, error) {
+	return askRunner(k, false, kin, 0, 0)
 }
 
-func (k Keyspace) askRunner(write bool, kin Kin, other, run uint64) (uint64, error) {
-	v, err := k.Ask(cluster.Point(0), write, Args{[]byte("_runner"), codec.AppendUints(nil, uint64(kin), other, run)})
+// SwapRunner records a run if the latest is still some other, and returns the one that it found.
+func SwapRunner(k command.Keyspace, kin command.Kin, other, run uint64) (uint64, error) {
+	return askRunner(k, true, kin, other, run)
+}
+
+func askRunner(k command.Keyspace, write bool, kin command.Kin, other, run uint64) (uint64, error) {
+	v, err := k.Ask(cluster.Point(0), write, command.Args{[]byte("_runner"), codec.AppendUints(nil, uint64(kin), other, run)})
 	return uint64(v.Int), err
 }
 
 // swapRunner is "_runner kin+other+run". A run of zero changes nothing.
-func swapRunner(x *request, args Args) error {
+func swapRunner(x *command.Request, args command.Args) error {
 	r := codec.NewReader(args[1])
 	kin, other, run := r.Uint(), r.Uint(), r.Uint()
 	if r.Err() != nil {
-		return errMalformed
+		return command.ErrMalformed
 	} else if run != 0 && !x.Writable {
-		return errReadOnly
+		return command.ErrReadOnly
 	}
 	h, err := x.ShardRow(codec.AppendUints([]byte{keyspace.OfNote, 'k'}, kin))
 	if err != nil {
@@ -46,7 +46,7 @@ func swapRunner(x *request, args Args) error {
 	}
 	if run != 0 && last == other {
 		h.Kind, h.Payload = keyspace.StringKind, codec.AppendUints(nil, run)
-		x.SaveUntil(&h, x.Now.Add(markLife))
+		x.SaveUntil(&h, x.Now.Add(command.MarkLife))
 	}
-	return x.integer(int64(last))
+	return x.Integer(int64(last))
 }
