@@ -32,6 +32,11 @@ Only the chosen one was built.
 `TestARecoveryLosesOnlyTheKeysOfABadBlock` plays twelve stories, with the block in either half, before and after a missed split, and with none. Ten fail without the change.
 The time that the node's thread is blocked was not measured.
 
+## What went wrong
+
+A table's index keeps only as much of a key as it needs. I padded such a bound with zeros to get its hash, but the bound sorts *before* that hash's rows. So the scan of the sound part ran into the bad block, and `recover` refused for ever.
+My check missed it, and so did twelve random runs, since collections' keys make long bounds. The old check `recover_wipes_one_damaged.py`, which has strings, showed it six times of six. I had not run it.
+
 ## What it leaves
 
 - A shard keeps its alarms, and its queue of deleted collections, at its first hash. If the block is there, some expiry events come late, and the rows of collections that were being swept stay as garbage.

@@ -44,3 +44,5 @@ Any two majorities meet, so the latest log in one is no earlier than the time th
 
 **Test.** `TestMachinesThatStartLastEndNoLifetimeEarly` replaces the test of the clock alone, which could not show a rule of the node. Before the change, a cell that started first leapt by 39 s when the other came.
 Within one cell the same story had the opposite fault: the late majority was set back, and a new lifetime of 10 s outlasted its end.
+
+`TestTwoFastCountersEndNoLifetimeEarly` now looks at its keys of a minute after 58 s, and not 40. With other delays its planted bug gained 18.7 s, which the test did not see.

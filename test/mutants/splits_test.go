@@ -29,7 +29,7 @@ func TestSplitMutants(t *testing.T) {
 			edit{"core/replica/hollow.go", "cutRelics(old, depth), p.doubt", "map[cluster.ShardID]relic(nil), p.doubt"}},
 		"a member that misses a split drops the upper half": {simulated("TestAMemberThatMissedASplitKeepsTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/hollow.go", "if !hasRows(old) {", "if true {"}},
-		"any bad block drops the upper half": {simulated("TestABadBlockInTheLowerHalfDoesNotCostTheUpper", "go with the parent's"),
+		"any bad block drops the upper half": {simulated("TestARecoveryLosesOnlyTheKeysOfABadBlock", "has not named"),
 			edit{"core/replica/hollow.go", "if !hasRows(old) {", "if !hasRows(old) || old.Unreadable() {"}},
 		"a full disk drops the upper half": {simulated("TestAFullDiskKeepsTheUpperHalf", "a recovery loses"),
 			edit{"core/replica/hollow.go", "&& hasRows(r) && r.host.Disk.Free() <=", "&& false && r.host.Disk.Free() <="}},

@@ -42,6 +42,9 @@ func hashesOf(holes []rows.Span, shard cluster.HashRange) (lost []cluster.HashRa
 	}
 	for _, hole := range holes {
 		hashes := cluster.HashRange{First: hashOf(hole.Lo), Last: hashOf(hole.Hi)}
+		if hashes.First > shard.First && bytes.Compare(hole.Lo, hashes.Span().Lo) < 0 {
+			hashes.First-- // a short bound lies before the rows of its hash
+		}
 		if n := len(lost); n > 0 && lost[n-1].Last >= hashes.First {
 			lost[n-1].Last = hashes.Last
 		} else {
