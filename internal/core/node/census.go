@@ -55,6 +55,8 @@ type census struct {
 	started bool
 	// heardCells have answered since the start. Those that were away had been given up before it.
 	heardCells, away []cluster.CellID
+	// majority is inquiry.majority.
+	majority func() int
 	// anchor is the one that is being stored.
 	anchor *cluster.Anchor
 	// servedUntil is when the planner's word lapses that every shard of the cell serves.
@@ -261,7 +263,7 @@ func (c *census) awaitsLaterLogs() bool {
 		excused := row.Vacant || slices.Contains(c.away, row.Cell)
 		return c.mayGuide(row.Cell) && !excused && !slices.Contains(c.heardCells, row.Cell)
 	}
-	return heard < c.roster.Majority() || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
+	return heard < c.majority() || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
 }
 
 func (c *census) reckon() {

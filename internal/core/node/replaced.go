@@ -19,6 +19,17 @@ func (s *inquiry) misses(p *roster.Peer) bool {
 	return !p.Departing() && !slices.Contains(s.replaced, p.ID)
 }
 
+// majority returns how many are most of the cell's machines, without those that were given up or replaced.
+func (s *inquiry) majority() int {
+	machines := 0
+	for _, p := range s.roster.Peers() {
+		if !p.Gone && !p.Fenced && !slices.Contains(s.replaced, p.ID) {
+			machines++
+		}
+	}
+	return machines/2 + 1
+}
+
 // answers reports whether a machine is known to run. Soon after a start, the dead are not yet silent.
 func (s *inquiry) answers(p *roster.Peer) bool {
 	return p == s.roster.Self() || (!p.Silent() && p.AnsweredSince(0))
