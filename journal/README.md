@@ -20,6 +20,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The log under a copy](log-under-a-copy.md)
 - [Writes that were given up](given-up-writes.md)
 - [Going round a cut](forwarding.md)
+- [A copy of a disk never elects](copies-never-elect.md)
+- [Recovering from a damaged copy](recovering-from-a-damaged-copy.md)
 
 ## Waves and placement
 
@@ -84,6 +86,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Scripts across tags run beside their data](beside-the-data.md)
 - [Shorter turns for trains](trains-turns.md)
 - [A dead gateway's keys wait for any shard of its train that is away](a-dead-gateway-and-an-away-shard.md)
+- [Waiting through an outage is a setting](patience-is-a-setting.md)
 
 ## Storage
 
@@ -123,6 +126,9 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Teams in replication](teams-in-replication.md)
 - [Teams, ticks and carried polls in a full cell](teams-in-a-full-cell.md)
 - [The gateway's crew, and what bounds the peak](crew.md)
+- [Takeover and ordered pipelines, designed together](takeover-and-order.md)
+- [Measuring what users send](what-users-send.md)
+- [Uneven hosts, as a setting](uneven-hosts.md)
 
 ## Operating
 
@@ -144,6 +150,11 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The chart, the image and the Terraform module](kubernetes.md)
 - [One process for a laptop](one-process.md)
 - [What requests wait behind in a backup](requests-beside-backups.md)
+- [Only release 0.9 runs beside this one](format-7-is-the-floor.md)
+- [No edit of the module or the chart erases machines](safe-edits.md)
+- [Scheduled backups, and alerts for what has vanished](scheduled-backups.md)
+- [The S3 client against what Amazon and Google do](real-buckets.md)
+- [The feed's formats](feed-formats.md)
 
 ## Testing
 
@@ -168,6 +179,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A review of splits inside nodes](review-of-splits.md)
 - [A test of splits and added cells](growth-review.md)
 - [A review of the faster paths](review-of-faster-paths.md)
+- [Random streams of the simulation](random-streams.md)
 
 ## Figures of earlier releases
 
@@ -188,6 +200,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A gateway's connection is a state machine](connection-state-machine.md)
 - [The router's machines and routes are types of their own](router-parts.md)
 - [The parts of a node](node-parts.md)
+- [Splitting package command](splitting-command.md)
 
 ## Queues
 
@@ -196,6 +209,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Keyspace events](keyspace-events.md)
 - [A stream is one counted tree](streams.md)
 - [Cluster clients, places, and the libraries that prove them](cluster-port-and-libraries.md)
+- [Messages that overtake a subscription](unconfirmed-subscriptions.md)
 
 ## Growth
 

@@ -5,13 +5,9 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 ## Open
 
 - [With five spot pools, all anchors stay on one on-demand machine](anchors-stay-on-one-machine.md)
-- [Writes behind a failed one were applied](behind-failed-write.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
-- [Celery gets an earlier run's result](celery-gets-an-earlier-result.md)
 - [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
-- [Celery's `get()` hung, since a message overtook its `SUBSCRIBE`](changes-of-subscriptions-queue.md)
-- [Django Channels loses messages when consumers end, as on a distant Valkey](channels-loses-messages.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
 - [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
 - [A signal just after a start killed the process, or was lost](early-signal.md)
@@ -21,34 +17,21 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
 - [A filled node that has been replaced can keep its files](filled-node-keeps-its-files.md)
-- [A flag of the source's service lifts the fence at a restart](flag-lifts-the-fence.md)
-- [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
-- [A former self still wins once its first revival has left the list](former-self-outlasts-its-revivals.md)
-- [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
 - [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
 - [A large value crosses a thin link twice](large-values-on-thin-links.md)
 - [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again](learner-added-again.md)
-- [Two machines can move a cell's time on, and end lifetimes early](lifetimes-end-early.md)
-- [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
+- [Several pairs of twins outbid each other without end](many-twins-outbid-each-other.md)
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
 - [A new machine waits up to 18 s for its cell](newcomer-waits-for-its-cell.md)
 - [A notice with no `Date` header was heeded late, or days early](notice-without-a-date-header.md)
 - [Offers of salvages crowded out the rescue, and half of the shards were lost](offers-jam-the-rescue.md)
-- [A leader of release 0.8 loses the writes of a wave](old-leader-loses-writes.md)
-- [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
-- [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
-- [A cell of two machines does not survive an orderly stop and a reboot](parked-pair-reboots.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
-- [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
-- [TIME went back between scripts](script-time-goes-back.md)
-- [One shard stayed down after a rebuilt history was given up](shard-stays-down-after-two-histories.md)
-- [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
 - [Repairs stall behind a path that drops packets of under 1,280 bytes](small-packets-lost.md)
@@ -56,19 +39,27 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
 - [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
 - [Failing seeds that are not mended](untraced-seeds.md)
-- [Images from before an upgrade had the true shards deleted](verdict-on-the-true-shard.md)
-- [Waiters on several tags get a burst of jobs one by one](waiters-across-tags-go-one-by-one.md)
-- [A worker's pipeline takes a round for each write behind a read](workers-pipeline-goes-by-rounds.md)
 - [A write that stays in doubt for a minute ends a worker](write-in-doubt-ends-a-worker.md)
+- [A write that was read just before its gateway's pause landed after it](write-read-just-before-a-pause.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
 ## Terms of the guarantees
 
+- [Writes behind a failed one were applied](behind-failed-write.md)
+- [Django Channels loses messages when consumers end, as on a distant Valkey](channels-loses-messages.md)
 - [`cjson.encode` gives another text than Valkey and release `16adb7a` (a term)](cjson-text-changes.md)
+- [A flag of the source's service lifts the fence at a restart](flag-lifts-the-fence.md)
+- [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
 - [A closed connection's writes overwrote later ones (a term)](hidden-close.md)
 - [A write that was given up overwrote one that another gateway confirmed (a term)](late-write-other-gateway.md)
+- [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
+- [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
+- [A cell of two machines does not survive an orderly stop and a reboot](parked-pair-reboots.md)
 - [One more fault stops a parked shard (a term)](parked-then-one-fault.md)
 - [After `recover`, a majority that was only cut off confirms writes that vanish (a term)](recover-cut-off-majority.md)
+- [TIME went back between scripts](script-time-goes-back.md)
+- [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
+- [Waiters on several tags get a burst of jobs one by one](waiters-across-tags-go-one-by-one.md)
 
 ## Fixed
 
@@ -97,8 +88,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The only voter that reached the last machine was replaced, and the shard died](carrier-replaced.md)
 - [Voters that fell behind caught up slowly](catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
+- [Celery gets an earlier run's result](celery-gets-an-earlier-result.md)
 - [A gateway's SIGTERM in an outage ended Celery's workers](celery-quits-at-a-stopping-gateway.md)
 - [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
+- [Celery's `get()` hung, since a message overtook its `SUBSCRIBE`](changes-of-subscriptions-queue.md)
 - [`PUBSUB CHANNELS` failed at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
 - [The simulation's check of expiry omitted the 50 ms that the manual allows](check-omits-a-believed-clock.md)
 - [The simulation's check of reach omitted a documented exception](check-omits-an-exception.md)
@@ -127,8 +120,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A cut-over passed over servers that did not answer](cut-over-passes-silent-servers.md)
 - [A cut-over brought back a large hash's expired fields](cut-over-revives-expired-fields.md)
 - [A cut-over exited 0 without having shown that the sides are equal](cut-over-without-proof.md)
+- [A write whose second try was cut got the first try's `NOTAPPLIED`, though it had applied](cut-retry-says-notapplied.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
 - [One wrong clock kept shards from parking](dated-notice-on-a-wrong-clock.md)
+- [Stored dates moved though no clock had stepped](dates-move-on-busy-processors.md)
 - [Dead machines counted as clocks, so locks lasted too long](dead-count-as-clocks.md)
 - [After a mended jump of the clocks, a write landed after its `UNKNOWN`](deadline-dated-ahead.md)
 - [A restart or a second notice moved a deadline later](deadlines-moved-later.md)
@@ -181,6 +176,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
 - [A cell that had been drained got no shards back](former-guest-stays-draining.md)
+- [A former self still wins once its first revival has left the list](former-self-outlasts-its-revivals.md)
+- [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
 - [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
 - [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
@@ -233,8 +230,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [The leader of a busy shard never handed over](leader-never-hands-over.md)
 - [A shard stayed on three voters beside learners that had caught up](learner-replaces-a-learner.md)
+- [Two machines can move a cell's time on, and end lifetimes early](lifetimes-end-early.md)
 - [Older, renewed and imported lifetimes had no timely event](lifetimes-without-alarms.md)
 - [A lifted fence returned at the source's restart](lifted-fence-returns.md)
+- [A limit failed one command of a transaction, and the others applied](limit-fails-half-a-transaction.md)
 - [A transaction's locks counted against no limit](locks-take-no-room.md)
 - [A lost or stuck reader of the log stopped a cell](log-reader-gone.md)
 - [Other clients' unread replies blanked Django's sessions](lone-read-refused-for-memory.md)
@@ -250,6 +249,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A mend that spanned a split changed the child's rows](mend-across-a-split.md)
 - [An MGET across shards gave nil for a key that existed](mget-misses-a-deletion.md)
 - [Plain MGETs took locks and failed, if anybody deleted other keys](mget-takes-locks.md)
+- [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
 - [Machines that missed another cell's call for help fetched none of its shards](missed-tie-loses-a-shard.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Rails kept stale values](mset-across-tags.md)
@@ -276,6 +276,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script that published through a gateway of 0.8 closed the subscribers of new ones](old-gateways-script-closes-subscribers.md)
 - [In an upgrade, old gateways starved new ones on shared keys](old-gateways-starve-trains.md)
 - [A recovered shard never got its third voter](old-leader-blocks-a-recovery.md)
+- [A leader of release 0.8 loses the writes of a wave](old-leader-loses-writes.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
 - [An old program's backup lacked tokens, and had wrong lifetimes](old-program-backs-up.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
@@ -315,6 +316,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Pruning deleted strangers' folders, and running backups](prune-deletes-what-is-not-its-own.md)
 - [`prune` kept only a backup that lacked a file](prune-keeps-a-damaged-backup.md)
 - [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
+- [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [A queued `EVALSHA` was checked again as an `EVAL`](queued-evalsha-is-checked-as-eval.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
@@ -351,6 +353,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A restore took the oldest backup of a series](restore-guesses-the-oldest-backup.md)
 - [A restore of over seven days ended by saying that the cluster was flushed](restore-outlasts-seals.md)
 - [A restore parted tokens from their keys](restore-parts-tokens-from-keys.md)
+- [A restore made a worker lose its job](restore-takes-a-workers-job.md)
 - [A backup that was begun or resumed after `recover` was called whole](resume-after-recover-is-whole.md)
 - [`--resume` never began again beside a dead voter](resume-beside-a-dead-voter.md)
 - [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
@@ -377,6 +380,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](script-time-while-clocks-back.md)
 - [The scrub took away a backup's pace](scrub-stalls-backups.md)
 - [A second copy takes the room that a first one needs](second-copy-before-a-first.md)
+- [A follower emptied its cluster to copy again](second-copy-empties-the-target.md)
 - [A second run with `overwrite` missed keys that were changed during the first](second-run-misses-changes.md)
 - [A second run of a restore overlooked a large hash](second-run-overlooks-a-hash.md)
 - [A restore or import that was run again revived deleted keys](second-run-revives-keys.md)
@@ -394,6 +398,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An incremental backup inherited a damaged file, and exited with 0](series-inherits-damage.md)
 - [A replica that had been set aside bore a child without a vote](set-aside-parent-bears-a-blank-child.md)
 - [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
+- [One shard stayed down after a rebuilt history was given up](shard-stays-down-after-two-histories.md)
 - [A short stall ran BullMQ's jobs twice, and lost events of socket.io's sharded adapter](short-stall-reruns-and-drops.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
@@ -457,6 +462,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A shard with two histories still lost the live one](two-histories-lose-one.md)
 - [Two inits founded two clusters, and init exited before anything was stored](two-inits.md)
 - [Two restores spliced a collection, hid a flush from each other, or shared an empty cluster](two-jobs-at-once.md)
+- [The nodes of one cell can give dates that stay 51 ms apart](two-leads-in-one-cell.md)
 - [Two old disks outvoted the good one after 65 s](two-old-disks.md)
 - [After two suspends in a row, a leader ended a new lifetime early](two-suspends-in-a-row.md)
 - [The tests of datagrams failed by chance](udp-port-taken-in-tests.md)
@@ -465,6 +471,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A cell waited for ever for children that a recovery had undone](undone-child-in-another-cell.md)
 - [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
 - [Tokens outlasted their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
+- [A leader took a member that it had not heard of for no survivor](unknown-member-is-no-survivor.md)
 - [A cut-over passed over a replica whose link was down](unlinked-replica-is-not-fenced.md)
 - [A malformed RESTORE, or tiny scores, froze nodes](unmetered-parsing.md)
 - [On an unordered connection, a script with an undeclared key applied twice, or was never answered](unordered-script-runs-twice.md)
@@ -476,6 +483,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`UNSUBSCRIBE` ends before the events of confirmed writes have come](unsubscribe-hides-lost-events.md)
 - [An `UNSUBSCRIBE` beside a `SUBSCRIBE` put messages out of order](unsubscribe-reorders-a-tag.md)
 - [An upgrade ended before a new cell's nodes had their turn](upgrade-forgets-a-new-cell.md)
+- [Images from before an upgrade had the true shards deleted](verdict-on-the-true-shard.md)
+- [A planner's verdict on a parent took a vote from its child](verdict-takes-a-childs-vote.md)
 - [A shard kept one voter in another cell for good](voter-never-comes-home.md)
 - [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
@@ -497,6 +506,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
 - [A backlog behind a worker's waiting write wedged its tag](workers-backlog-wedges-its-tag.md)
 - [A large `MULTI` on a worker's connection was tried for ever](workers-multi-never-ends.md)
+- [A worker's pipeline takes a round for each write behind a read](workers-pipeline-goes-by-rounds.md)
 - [A pause of their gateway ended Celery's and RQ's workers](workers-quit-at-a-paused-gateway.md)
 - [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
 - [A write behind a waiting `UNSUBSCRIBE` overwrote a confirmed one, 20 s later](write-behind-unsubscribe-lands-late.md)
