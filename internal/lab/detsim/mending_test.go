@@ -60,20 +60,22 @@ func TestAMendWaitsForASourceThatIsBehind(t *testing.T) {
 // More is written meanwhile than a snapshot would cost, but no replica can give one.
 func TestDamagedReplicasKeepTheLogForTheOnlySoundOne(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 1, 7, 1, 1, func(w *world) {
-		release := w.spoilAllButALaggard(256, 1)
-		for i := range 100 {
-			w.submit(w.gateways[0], &key{name: fmt.Sprint("later", i%8)}, request{verb: "SET", value: strings.Repeat("v", 4000)}, func() {})
-			w.pass(50 * time.Millisecond)
-		}
-		release(false)
-		if !w.await(30*time.Second, w.noBadBlocks) {
-			t.Fatal("the only sound replica never catches up")
-		}
-		w.heal()
-		w.useEveryKey()
-		w.checkHistory()
-	})
+	for seed := uint64(1); seed <= 4; seed++ {
+		inFleet(t, seed, 7, 1, 1, func(w *world) {
+			release := w.spoilAllButALaggard(256, 1)
+			for i := range 100 {
+				w.submit(w.gateways[0], &key{name: fmt.Sprint("later", i%8)}, request{verb: "SET", value: strings.Repeat("v", 4000)}, func() {})
+				w.pass(50 * time.Millisecond)
+			}
+			release(false)
+			if !w.await(30*time.Second, w.noBadBlocks) {
+				t.Fatal("the only sound replica never catches up")
+			}
+			w.heal()
+			w.useEveryKey()
+			w.checkHistory()
+		})
+	}
 }
 
 // The fifth is down while the log passes it, and only then do the blocks go bad.

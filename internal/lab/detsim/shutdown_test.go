@@ -81,7 +81,12 @@ func TestSignalsToTwoZonesStillMoveEveryShardToTheThird(t *testing.T) {
 					t.Errorf("4 s before the deadline a shard has %s", configText(w.ledger(shard).newest()))
 				}
 			}
-			w.pass(7 * time.Second)
+			// A shard that parks now would refuse writes for only a moment, so clients hardly pause.
+			thinkTime := w.setup.thinkTime
+			w.setup.thinkTime = 5 * time.Millisecond
+			w.pass(2 * time.Second)
+			w.setup.thinkTime = thinkTime
+			w.pass(5 * time.Second)
 			w.traffic.stopped = true
 			w.awaitAnswers()
 			w.useEveryKey()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Six machines have ext4 volumes of their own. Those are cloned block by block, and nothing that a node can read tells a clone from its
 original: the volumes have no serial number, and the machines no id of their own. A few keys are then overwritten.
-The clones are started at new addresses behind a cut, and later the cut heals. The originals run throughout.
+The clones are started at new addresses behind a cut, and later the cut heals. The originals run throughout, or with the argument `outage` have no power then.
 
 Right: no gateway gives an overwritten value, and every confirmed one is served, at the latest once the clones are stopped.
 Control: the clones are not started. It needs root and loop devices. WRITES (6) is how many keys are overwritten.
@@ -26,6 +26,7 @@ class OnVolumes(Cells):
 
 
 def story():
+    mount("-t", "tmpfs", "none", "/sys/dev/block")  # in this story's mounts only, where a loop device then names no file
     m = OnVolumes(6, founding=("--cell-machines", 0))
     saved, originals = some_keys(m, 60), m.machines()
     clones = [name + "c" for name in originals]
@@ -43,7 +44,12 @@ def story():
     for name, clone, at in [] if CONTROL else zip(originals, clones, addresses):
         m.node(clone, *m.place[name], at=at, seeds=",".join(addresses + [m.addresses(originals)]))
     say("the clones", "elected" if not CONTROL and within(30, lambda: m.healthy(seeds=",".join(addresses))) else "did not elect")
+    off = originals if "outage" in sys.argv else []
+    m.kill(*off)
     m.heal()
+    if off:
+        time.sleep(5)
+        m.cut_power(off, {})
 
     def stale(client):
         return sum(reply != value and not isinstance(reply, Err) for reply, value in zip(client.pipeline([("GET", key) for key in saved]), saved.values()))
