@@ -19,3 +19,7 @@ Only their set-ups changed.
 | `cold_reads_ailing` | It waited for 32 healthy shards, but its hashes make them split into 41 | It waits for all that there are |
 | `standbys_undone` | It waited for 16 standbys, but those of the stopped node's shards wait ten minutes for it | It waits for some |
 | `overwrites_fill_disk`, `channels_as_on_valkey` | They ran out of time on a busy machine | They have longer to fill the disks, and to play |
+
+`power_lost_during_moves` gave none in most runs: "no replica moved". A drain that outlived its cancellation was suspected first, wrongly. The first machine that it drained often held nothing, since its zone also has the anchor. It now drains the fullest machine that it has not drained yet.
+
+`django_blank_cart` and `django_blank_in_overload` asked for the system's Python, and now use the runner's.

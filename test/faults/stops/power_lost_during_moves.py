@@ -21,10 +21,11 @@ def story():
         time.sleep(3)
         expect(within(90, m.healthy), f"after a power loss, {m.health()}")
 
-    for turn, name in enumerate(spot[:3]):
-        held = m.held()[name][1]
-        m.later(0, lambda name=name: m.spotkv("drain", "--seed", m.seeds, name, seconds=120))
-        need(within(30, lambda: m.held().get(name, (0, held))[1] < held - turn), "no replica moved")
+    for turn in range(3):
+        held, name = max((replicas, name) for name, (_, replicas) in m.held().items() if name in spot)  # one machine may have none
+        spot.remove(name)
+        m.spotkv("drain", "--seed", m.seeds, name, "--timeout", "100ms")  # it gives up waiting, and the machine goes on draining
+        need(within(30, lambda: m.held().get(name, (0, held))[1] < held - turn, pause=0.05), f"no replica moved: {m.command('status').stdout}")
         say(f"{name} has {m.held()[name][1]} of its {held} replicas")
         outage({})
         m.spotkv("drain", "--seed", m.seeds, "--cancel", name)
