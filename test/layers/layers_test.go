@@ -95,6 +95,7 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 	eachFile(t, "core", check)
 	eachFile(t, "redis/keyspace", check)
 	eachFile(t, "redis/ingest", check)
+	eachFile(t, "redis/topiclog", check)
 	eachFile(t, "redis/txn", check)
 	eachFile(t, "redis/conn", check)
 	eachFile(t, "redis/pubsub", check)

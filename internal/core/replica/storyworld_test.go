@@ -17,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/script"
+	_ "github.com/spotkv/spotkv/internal/redis/topiclog" // registers the command that takes a parcel of events
 )
 
 const (

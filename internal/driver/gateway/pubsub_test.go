@@ -17,6 +17,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 var (
@@ -150,7 +151,7 @@ func (s *severable) Submit(calls ...router.Call) {
 }
 
 func TestAGatewayThatWasCutOffCatchesUpOrDropsItsSubscribers(t *testing.T) {
-	for outage, catchesUp := range map[time.Duration]bool{command.MessageLife / 2: true, 2 * command.MessageLife: false, time.Hour: false} {
+	for outage, catchesUp := range map[time.Duration]bool{topiclog.MessageLife / 2: true, 2 * topiclog.MessageLife: false, time.Hour: false} {
 		far := &severable{Cluster: commandtest.NewCluster(4)}
 		withClients(t, far.Cluster, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
 			dialFar, stop := servePipesOver(t, far, Options{})
@@ -186,7 +187,7 @@ func TestSubscriptionsPastALimitAreRefusedAndLeaveTheOthers(t *testing.T) {
 		sub := dial().block("subscribe a", "psubscribe "+strings.Repeat("x", command.MaxPatternBytes+1))
 		sub.expect("*[$subscribe $a 1]", "-ERR the name exceeds")
 		sub.block(patterns(2000)).expect("-NOTAPPLIED the gateway's clients have as many subscriptions")
-		sub.block(patterns(command.MaxPatternsBytes / command.MaxPatternBytes)).expect("-ERR the cluster's subscriptions would exceed")
+		sub.block(patterns(topiclog.MaxPatternsBytes / command.MaxPatternBytes)).expect("-ERR the cluster's subscriptions would exceed")
 		time.Sleep(10 * time.Millisecond)
 		dial().block("publish a 1", "pubsub numpat").expect("1", "0")
 		sub.expect("*[$message $a $1]")

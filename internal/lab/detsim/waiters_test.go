@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 var (
@@ -144,7 +144,7 @@ func (s *depot) newCaller(n int) *caller {
 
 func (c *caller) watchSocket() {
 	if c.socket != nil && c.socket.broken() {
-		if c.socket.front.p.alive() && c.now < command.MessageLife {
+		if c.socket.front.p.alive() && c.now < topiclog.MessageLife {
 			fail("a gateway closed a connection", "%s, subscribed: %t", c.gateway.name, c.pushed != nil)
 		}
 		if c.hangUp(); c.pushed != nil {

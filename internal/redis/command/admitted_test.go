@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/script"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 // notifying evaluates a write while the events of strings and expiries are on. Its changes go to a layer.
@@ -84,11 +85,11 @@ func TestEachEventIsPublishedOnceBesideManyPatterns(t *testing.T) {
 		}
 		parcel.Entries = append(parcel.Entries, eval.EntryEvents{Term: 1, Index: uint64(entry + 1), Events: s.notifying(s.Rows, nil, command.Body(mset)).Events})
 	}
-	interests := []command.Interest{{Topic: command.Topic{Name: "__keyevent@0__:set"}, Subscribers: 1}}
+	interests := []topiclog.Interest{{Topic: command.Topic{Name: "__keyevent@0__:set"}, Subscribers: 1}}
 	for i := range 1000 {
-		interests = append(interests, command.Interest{Topic: command.Topic{Kind: command.Pattern, Name: fmt.Sprintf("__keyspace@0__:order:%d:*", i)}, Subscribers: 1})
+		interests = append(interests, topiclog.Interest{Topic: command.Topic{Kind: command.Pattern, Name: fmt.Sprintf("__keyspace@0__:order:%d:*", i)}, Subscribers: 1})
 	}
-	tuning := command.Tuning{Exchange: cluster.Hash([]byte("exchange")), Listener: 1}
+	tuning := topiclog.Tuning{Exchange: cluster.Hash([]byte("exchange")), Listener: 1}
 	s.newsOf(true, tuning.ListenBody(interests, true))
 	steps := 0
 	for partial := true; partial; steps++ {

@@ -42,14 +42,19 @@ func alarmHead(x *Request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte
 	return keyspace.Head{Hash: keyspace.RowHash(x.Span.Lo), Class: keyspace.StagedRows, Name: append(append(alarmName(at), id[:]...), keyRow...)}
 }
 
+// CancelAlarm removes the alarm without an id that was set for a key's row and some time.
+func CancelAlarm(x *Request, at cluster.Millis, keyRow []byte) {
+	removeAlarm(x, alarmHead(x, at, keyspace.OwnerID{}, keyRow))
+}
+
 func removeAlarm(x *Request, alarm keyspace.Head) {
 	if x.ReadHead(&alarm) == nil && alarm.Size > 0 {
 		x.RemoveHead(&alarm)
 	}
 }
 
-// setAlarm stores one. A write's has a new id, and so needs no read. The sweep's have none, so that a key's alarms merge.
-func setAlarm(x *Request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) {
+// SetAlarm stores an alarm for a key's row. A write's has a new id, and so needs no read. The sweep's have none, so that a key's alarms merge.
+func SetAlarm(x *Request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte) {
 	at = min(at, x.Now.Add(longestAlarm))
 	h := alarmHead(x, at, id, keyRow)
 	if id == (keyspace.OwnerID{}) && x.ReadHead(&h) != nil {
@@ -57,7 +62,7 @@ func setAlarm(x *Request, at cluster.Millis, id keyspace.OwnerID, keyRow []byte)
 	}
 	h.Kind, h.Expiry = keyspace.StringKind, at.Add(alarmLife)
 	if key := keyspace.ParseHead(keyRow); isBell(&key) {
-		h.Expiry = at.Add(bellLife)
+		h.Expiry = at.Add(BellLife)
 	}
 	x.PutExcused(&h)
 	x.Alarm = cluster.Earliest(x.Alarm, at)
@@ -94,11 +99,11 @@ func resetAlarm(x *Request, g *eval.Garbage) {
 	key, due := keyspace.ParseHead(g.Row), x.Now
 	if !x.LockedOut(g.Row) && x.ReadHead(&key) == nil {
 		if due = alarmDue(&key.Stored); isBell(&key) {
-			judgeBell(x, &key)
+			broker.JudgeBell(x, key)
 			return
 		}
 	}
 	if due != 0 && EventKinds(x.Notify)&expiredEvents != 0 || isBell(&key) {
-		setAlarm(x, max(due, x.Now.Add(snooze)), keyspace.OwnerID{}, g.Row)
+		SetAlarm(x, max(due, x.Now.Add(snooze)), keyspace.OwnerID{}, g.Row)
 	}
 }

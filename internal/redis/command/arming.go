@@ -37,7 +37,7 @@ func (k housekeeper) Arm(h keyspace.Head, room int) (done bool) {
 		}
 	})
 	for i, key := range keys {
-		setAlarm(x, times[i], keyspace.OwnerID{}, key)
+		SetAlarm(x, times[i], keyspace.OwnerID{}, key)
 	}
 	if h.Payload == nil {
 		return true

@@ -17,6 +17,7 @@ type EventKinds uint16
 
 const eventLetters = "g$lshzxetdnKE"
 
+// The bits of the setting. ByKey and ByEvent are the letters K and E, which choose the channels.
 const (
 	genericEvents EventKinds = 1 << iota
 	stringEvents
@@ -29,8 +30,8 @@ const (
 	streamEvents
 	_ // there are no modules
 	newKeyEvents
-	byKey
-	byEvent
+	ByKey
+	ByEvent
 
 	// allEvents is the letter A.
 	allEvents = newKeyEvents - 1
@@ -104,7 +105,7 @@ func (k Keyspace) setOtherShards(kinds EventKinds) (first cluster.HashRange, err
 
 // setShard gives all shards of one root one exchange, since a child inherits its parent's.
 func (k Keyspace) setShard(shard cluster.Range, kinds EventKinds) error {
-	exchange := exchangeTags[k.Map().Root(shard.Shard)%Exchanges]
+	exchange := ExchangeTags[k.Map().Root(shard.Shard)%Exchanges]
 	_, err := k.Ask(shard.HashRange, true, Args{[]byte("_notify"), strconv.AppendUint(nil, uint64(kinds), 10), exchange})
 	return err
 }
@@ -121,7 +122,7 @@ func setEventKinds(x *Request, args Args) error {
 
 // SettingOf returns what SetEventKinds leaves in the shards of some root.
 func (k EventKinds) SettingOf(root cluster.ShardID) *eval.Notifying {
-	return k.through(exchangeTags[root%Exchanges])
+	return k.through(ExchangeTags[root%Exchanges])
 }
 
 func (k EventKinds) through(exchange []byte) *eval.Notifying {

@@ -7,24 +7,25 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 // newsOf sends an exchange a body, and returns its news.
-func (s *shard) newsOf(write bool, body []byte) command.News {
+func (s *shard) newsOf(write bool, body []byte) topiclog.News {
 	s.t.Helper()
-	news, err := command.ReadNews(s.Evaluate(s.now, write, body))
+	news, err := topiclog.ReadNews(s.Evaluate(s.now, write, body))
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	return news
 }
 
-func (s *shard) listenTo(listener command.Listener, channels ...string) command.Tuning {
-	var interests []command.Interest
+func (s *shard) listenTo(listener topiclog.Listener, channels ...string) topiclog.Tuning {
+	var interests []topiclog.Interest
 	for _, name := range channels {
-		interests = append(interests, command.Interest{Topic: command.Topic{Name: name}, Subscribers: 1})
+		interests = append(interests, topiclog.Interest{Topic: command.Topic{Name: name}, Subscribers: 1})
 	}
-	t := command.Tuning{Exchange: interests[0].Exchanges()[0], Listener: listener}
+	t := topiclog.Tuning{Exchange: interests[0].Exchanges()[0], Listener: listener}
 	t.Heard = s.newsOf(true, t.ListenBody(interests, true)).Latest
 	return t
 }
@@ -49,10 +50,10 @@ func TestAListenerHearsOnlyItsOwnMessagesAmongMany(t *testing.T) {
 func TestALogKeepsToItsLimitAndShowsTheGap(t *testing.T) {
 	s := newShard(t)
 	behind, prompt := s.listenTo(1, "a"), s.listenTo(2, "a")
-	for range command.MaxLogBytes>>20 + 8 {
+	for range topiclog.MaxLogBytes>>20 + 8 {
 		s.do("publish", "a", strings.Repeat("x", 1<<20))
 		news := s.newsOf(false, prompt.HearBody())
-		if prompt.Heard = news.Latest; len(news.Messages) != 1 || s.Bytes > command.MaxLogBytes+2<<20 {
+		if prompt.Heard = news.Latest; len(news.Messages) != 1 || s.Bytes > topiclog.MaxLogBytes+2<<20 {
 			t.Fatalf("it got %d messages, and the shard has %d bytes", len(news.Messages), s.Bytes)
 		}
 	}
@@ -88,7 +89,7 @@ func TestMessagesWithoutAnAudienceAreSoonSwept(t *testing.T) {
 		s.expect("0", "spublish", fmt.Sprint("room", i%10), strings.Repeat("x", 1000))
 	}
 	for range 2 {
-		s.Sweep(s.now.Add(command.MessageLife), nil, 1000)
+		s.Sweep(s.now.Add(topiclog.MessageLife), nil, 1000)
 	}
 	if s.Bytes != 0 {
 		t.Errorf("%d bytes are left", s.Bytes)
@@ -102,7 +103,7 @@ func TestALookBackPassesAMessageThatCountsAsHeard(t *testing.T) {
 	s.do("publish", "{x}a", "addressed")
 	s.do("publish", "{x}b", "unheard")
 	tuning := s.listenTo(1, "{x}a")
-	tuning.Lookback = &command.Lookback{Within: time.Hour}
+	tuning.Lookback = &topiclog.Lookback{Within: time.Hour}
 	if news := s.newsOf(false, tuning.HearBody()); !news.Whole || len(news.Messages) != 2 || !news.Messages[0].Unaddressed {
 		t.Errorf("it got %d messages, and whole is %t", len(news.Messages), news.Whole)
 	}

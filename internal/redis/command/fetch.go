@@ -41,7 +41,7 @@ func fetchKeys(x *Request, args Args) error {
 	if x.sharing.fetched = true; !limited {
 		along = mostAlongBytes
 	}
-	random := x.random()
+	random := x.Random()
 	p := piece{x: x}
 	p.encoded = codec.AppendUints(nil, imageShard, keyspace.RowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())

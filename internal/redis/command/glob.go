@@ -60,8 +60,8 @@ func matchByte(p []byte, b byte) (rest []byte, ok bool) {
 	return p, ok != negated
 }
 
-// match is Match, counted as work.
-func (x *Request) match(pattern, text []byte) bool {
+// Match is Match, counted as work.
+func (x *Request) Match(pattern, text []byte) bool {
 	x.Work += len(pattern) * len(text) / keyspace.WorkBytes
 	return Match(pattern, text)
 }

@@ -36,7 +36,7 @@ func hsetnx(x *Request, c *keyspace.Collection, args Args) (err error) {
 	if !exists {
 		_, err = c.Set(args[2], args[3])
 	}
-	_ = x.boolean(!exists)
+	_ = x.Boolean(!exists)
 	return err
 }
 

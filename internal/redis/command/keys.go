@@ -97,7 +97,7 @@ func persist(x *Request, h keyspace.Head) error {
 		h.Expiry = 0
 		x.Save(&h)
 	}
-	return x.boolean(expires)
+	return x.Boolean(expires)
 }
 
 // expiryCondition is the options of EXPIRE and HEXPIRE.
@@ -164,7 +164,7 @@ func renamenx(x *Request, args Args) error {
 	if err != nil {
 		return err
 	}
-	return x.boolean(moved)
+	return x.Boolean(moved)
 }
 
 func (x *Request) move(fromKey, toKey []byte, overwrite bool) (moved bool, err error) {

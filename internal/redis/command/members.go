@@ -26,7 +26,7 @@ func removeMembers(x *Request, c *keyspace.Collection, args Args) error {
 
 func hasMember(x *Request, c *keyspace.Collection, args Args) error {
 	_, exists := c.Get(args[2])
-	return x.boolean(exists)
+	return x.Boolean(exists)
 }
 
 // eachName replies with an array, with an item from answer for each name.
@@ -78,7 +78,7 @@ func (x *Request) scanPage(c *keyspace.Collection, from uint32, o *scanOptions) 
 		if !reach(position) {
 			return false
 		}
-		if seen++; !x.match(o.pattern, name) {
+		if seen++; !x.Match(o.pattern, name) {
 			return true
 		}
 		found, items = resp.AppendBulk(found, name), items+1
@@ -136,7 +136,7 @@ func randomMembers(family keyspace.Kind, with string) func(*Request, Args) error
 			}
 		}
 		return x.With(args[1], family, func(c *keyspace.Collection) error {
-			picks := c.Sample(x.random(), count)
+			picks := c.Sample(x.Random(), count)
 			if len(args) > 2 {
 				x.startPairs(len(picks), withValues)
 			} else if len(picks) == 0 {
@@ -150,8 +150,8 @@ func randomMembers(family keyspace.Kind, with string) func(*Request, Args) error
 	}
 }
 
-// random returns a source that differs from call to call, yet replays from a seed.
-func (x *Request) random() *rand.Rand {
+// Random returns a source that differs from call to call, yet replays from a seed.
+func (x *Request) Random() *rand.Rand {
 	if m := x.image(); m != nil {
 		m.seed[1]++
 		return rand.New(rand.NewPCG(m.seed[0], m.seed[1]))

@@ -97,7 +97,7 @@ func evalScript(mayWrite bool) func(*Request, Args) error {
 		var publisher *Publisher
 		var refusal error // fails the script, even if that catches it
 		reply, steps, err := x.engine().Run(scripting.Run{
-			Source: source, Keys: keys, Args: rest, Proto: proto, Random: x.random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
+			Source: source, Keys: keys, Args: rest, Proto: proto, Random: x.Random(), ReadOnly: !mayWrite, Light: x.Lane < eval.Long,
 			Call: func(call scripting.Command) []byte {
 				if call.OnlyCheck {
 					return rights.answerCheck(call.Args)

@@ -103,13 +103,13 @@ func init() {
 	}
 }
 
-// RegisterHidden adds a command that only spotkv's own programs send, and that names no key. Another package calls it from its init.
-// The name starts with an underscore, and the arity is as in Spec. Run appends the reply, and if it fails its changes are undone.
-func RegisterHidden(name string, arity int, flags Flags, run func(*Request, Args) error) {
+// RegisterHidden adds a command that only spotkv's own programs send. Another package calls it from its init.
+// The name starts with an underscore, and the arity and keys are as in Spec. Run appends the reply, and if it fails its changes are undone.
+func RegisterHidden(name string, arity int, flags Flags, keys KeyRange, run func(*Request, Args) error) {
 	if !strings.HasPrefix(name, "_") || byName[name] != nil {
 		panic("command: cannot register " + name)
 	}
-	byName[name] = &Spec{Name: name, Arity: arity, Flags: flags | internal, Group: "internal", run: run}
+	byName[name] = &Spec{Name: name, Arity: arity, Flags: flags | internal, Keys: keys, Group: "internal", run: run}
 }
 
 // All returns the commands that users can send, in the manual's order.
@@ -214,7 +214,7 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 	case k.First == 0 || k.First >= len(args):
 		return nil, 1
 	case k.Channel:
-		return exchangeOf(args[k.First]), 1
+		return ExchangeOf(args[k.First]), 1
 	case k.Count > 0:
 		if n, ok := resp.ParseInt(args[k.Count]); ok && n > 0 && n < int64(len(args)-k.Count) {
 			keys = args[k.Count+1:][:n]

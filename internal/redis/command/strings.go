@@ -68,7 +68,7 @@ func delifeq(x *Request, h keyspace.Head, args Args) error {
 	if equal {
 		x.Remove(&h)
 	}
-	return x.boolean(equal)
+	return x.Boolean(equal)
 }
 
 func appendTo(x *Request, h keyspace.Head, args Args) error {

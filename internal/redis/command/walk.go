@@ -69,7 +69,7 @@ func scanStep(x *Request, args Args) error {
 	}
 	next := x.Walk(from, to, o.count, func(h *keyspace.Head) {
 		seen, last = seen+1, h.Hash
-		if h.Class == keyspace.KeyRows && h.DB == x.DB && h.Exists() && (o.kind == nil || Is(o.kind, h.Kind.String())) && x.match(o.pattern, h.Name) {
+		if h.Class == keyspace.KeyRows && h.DB == x.DB && h.Exists() && (o.kind == nil || Is(o.kind, h.Kind.String())) && x.Match(o.pattern, h.Name) {
 			found, items = resp.AppendBulk(found, h.Name), items+1
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/pubsub"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 // mailPause is how long a message waits to be written before it looks for memory again.
@@ -264,7 +265,7 @@ func (c *session) describeTopics(args command.Args) ([]byte, error) {
 	kind := map[string]command.TopicKind{"shardchannels": command.ShardChannel, "shardnumsub": command.ShardChannel, "numpat": command.Pattern}[sub]
 	if sub == "numsub" || sub == "shardnumsub" {
 		return c.visit(reading, args, func(k command.Keyspace) ([]byte, error) {
-			counts, err := k.Subscribers(kind, args[2:])
+			counts, err := topiclog.Subscribers(k, kind, args[2:])
 			reply := resp.AppendArray(nil, 2*len(counts))
 			for i, count := range counts {
 				reply = resp.AppendInt(resp.AppendBulk(reply, args[2+i]), count)
@@ -283,7 +284,7 @@ func (c *session) describeTopics(args command.Args) ([]byte, error) {
 	}
 	user := c.login.user
 	return c.visit(reading, args, c.shared.gather(func(k command.Keyspace) ([]byte, error) {
-		names, err := k.Topics(kind, pattern)
+		names, err := topiclog.Topics(k, kind, pattern)
 		if kind == command.Pattern {
 			return resp.AppendInt(nil, int64(len(names))), err
 		}

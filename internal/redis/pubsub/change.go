@@ -6,12 +6,13 @@ import (
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 const errNoRoom resp.Error = "NOTAPPLIED the gateway's clients have as many subscriptions as its memory allows"
 
 var errExchangeFull = command.Errorf("the cluster's subscriptions would exceed the limit of %d bytes of patterns, or of %d channels or %d bytes in one exchange",
-	command.MaxPatternsBytes, command.MaxMembers/2, command.MaxCollectionBytes/2)
+	topiclog.MaxPatternsBytes, command.MaxMembers/2, command.MaxCollectionBytes/2)
 
 // Change adds or removes some topics. Any number may be under way at once, and they are concluded in the order in which they began.
 type Change struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // A change of subscriptions takes effect at its write's place among the messages. So a subscriber gets all that counted it, and some just before: see joining.go.
 type feed struct {
 	hub *Hub
-	command.Tuning
+	topiclog.Tuning
 	topics   map[command.Topic]*topic
 	patterns []*topic
 	// changed are the topics whose counts the exchange has yet to be told.
@@ -48,7 +49,7 @@ type feed struct {
 
 // topic is one that subscribers have at one exchange.
 type topic struct {
-	command.Interest
+	topiclog.Interest
 	feed    *feed
 	members list.List
 	// moving are those of them that have begun to join or leave since its last write.
@@ -89,7 +90,7 @@ func (s stage) moving() bool  { return s == joining || s == leaving }
 func (f *feed) join(m *member) {
 	t := f.topics[m.Topic]
 	if t == nil {
-		t = &topic{Interest: command.Interest{Topic: m.Topic}, feed: f}
+		t = &topic{Interest: topiclog.Interest{Topic: m.Topic}, feed: f}
 		if f.topics[m.Topic] = t; t.Kind == command.Pattern {
 			f.patterns = append(f.patterns, t)
 		}
@@ -212,7 +213,7 @@ func (f *feed) read() {
 	f.busy, f.wrote = true, false
 	f.beginCall()
 	f.call(router.Call{Body: f.HearBody(), AtLeader: f.Lookback != nil && len(f.joiners) > 0}, func(reply []byte) bool {
-		news, err := command.ReadNews(reply)
+		news, err := topiclog.ReadNews(reply)
 		if err == nil {
 			f.take(&news)
 		}
@@ -222,7 +223,7 @@ func (f *feed) read() {
 
 func (f *feed) write() {
 	topics := slices.Clone(f.changed[:min(len(f.changed), interestsAtOnce)])
-	interests, changes := make([]command.Interest, len(topics)), make([][]change, len(topics))
+	interests, changes := make([]topiclog.Interest, len(topics)), make([][]change, len(topics))
 	var lifts []func()
 	for i, t := range topics {
 		if t.lift != nil {
@@ -237,7 +238,7 @@ func (f *feed) write() {
 		f.Serial = 0
 	}
 	f.call(router.Call{Write: true, Body: f.ListenBody(interests, stays)}, func(reply []byte) bool {
-		news, err := command.ReadNews(reply)
+		news, err := topiclog.ReadNews(reply)
 		if saved = err == nil; !saved || !stays {
 			return saved
 		}
@@ -278,7 +279,7 @@ func (f *feed) forgetIfUnused(t *topic) {
 }
 
 // take hands out the messages that have come.
-func (f *feed) take(news *command.News) {
+func (f *feed) take(news *topiclog.News) {
 	if !news.Whole {
 		f.cutOff(func(*member) bool { return true })
 		f.Heard, f.Serial, f.savedAfter, f.renewAt = news.Latest, 0, 0, 0
@@ -310,7 +311,7 @@ func (f *feed) take(news *command.News) {
 }
 
 // deliverAll reports false if some of the messages must be read again.
-func (f *feed) deliverAll(news *command.News) bool {
+func (f *feed) deliverAll(news *topiclog.News) bool {
 	audiences := map[*topic][]*member{}
 	for _, m := range news.Messages {
 		if news.LookedBack && (!f.pass(m.Number-1) || (m.Number > f.seen.number && len(f.joiners) > 0)) {
@@ -370,7 +371,7 @@ func (f *feed) settle() {
 }
 
 // deliver keeps each topic's members in a map, for the next message.
-func (f *feed) deliver(heard command.Message, audiences map[*topic][]*member) {
+func (f *feed) deliver(heard topiclog.Message, audiences map[*topic][]*member) {
 	heard.Channel, heard.Payload = bytes.Clone(heard.Channel), bytes.Clone(heard.Payload) // or one would pin its whole frame
 	m := &message{Message: heard}
 	m.publisher, m.turn = heard.Turn.Place()

@@ -13,6 +13,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 // Options configure a Hub. No function may call back from within itself.
@@ -88,7 +89,7 @@ func (h *Hub) later(pause time.Duration, do func()) {
 func (h *Hub) feedAt(exchange uint64) *feed {
 	f := h.feeds[exchange]
 	if f == nil {
-		f = &feed{hub: h, Tuning: command.Tuning{Exchange: exchange, Listener: command.ListenerOf(h.options.Session)}, topics: map[command.Topic]*topic{}}
+		f = &feed{hub: h, Tuning: topiclog.Tuning{Exchange: exchange, Listener: topiclog.ListenerOf(h.options.Session)}, topics: map[command.Topic]*topic{}}
 		if at := slices.Index(plainExchanges, exchange); at >= 0 {
 			f.bit = 1 << at
 		}

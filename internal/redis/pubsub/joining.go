@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 // Several libraries do not wait for a SUBSCRIBE to be confirmed, and its write can lose against a later PUBLISH through another gateway.
@@ -47,8 +48,8 @@ func (s *subscription) ageAt(now time.Duration) time.Duration {
 }
 
 // lookback returns what the call that has just begun must bring for the joiners.
-func (f *feed) lookback() *command.Lookback {
-	back := &command.Lookback{After: f.passed}
+func (f *feed) lookback() *topiclog.Lookback {
+	back := &topiclog.Lookback{After: f.passed}
 	for _, m := range f.joiners {
 		back.Within = max(back.Within, m.ageAt(f.calledAt), 1)
 		back.All = back.All || m.from != 0
@@ -57,7 +58,7 @@ func (f *feed) lookback() *command.Lookback {
 }
 
 // placeJoiners finds the first message that each is owed. Every later one was saved later still.
-func (f *feed) placeJoiners(ages []command.Age) {
+func (f *feed) placeJoiners(ages []topiclog.Age) {
 	for _, m := range f.joiners {
 		own := m.ageAt(f.calledAt)
 		first := sort.Search(len(ages), func(i int) bool { return ages[i].Age < own })
@@ -80,7 +81,7 @@ func (f *feed) pass(number uint64) bool {
 }
 
 // hears reports whether a member gets a message of its topic. A keyspace event comes after its write was answered, so no joiner does.
-func (m *member) hears(message *command.Message) bool {
+func (m *member) hears(message *topiclog.Message) bool {
 	if m.stage != joining {
 		return m.stage != gone && !message.Unaddressed
 	}

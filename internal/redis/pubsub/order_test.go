@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 func liveBytes() int {
@@ -34,7 +35,7 @@ func TestHeldMessagesTakeAboutWhatTheyCountFor(t *testing.T) {
 	for n := range 640_000 {
 		args := command.Words("publish", strconv.Itoa(n%1000), "v")
 		if args = publisher.WithTurn(args, 1); (command.Topic{Name: string(args[1])}).Exchanges()[0] == heard.Exchange {
-			heard.deliver(command.Message{Channel: args[1], Payload: args[2], Turn: args[3][2:]}, map[*topic][]*member{})
+			heard.deliver(topiclog.Message{Channel: args[1], Payload: args[2], Turn: args[3][2:]}, map[*topic][]*member{})
 		}
 	}
 	if took := liveBytes() - before; len(heard.held) < 5000 || took > 4*h.unread {

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 // A write is confirmed while its keyspace events are still in its shard's outbox. So a subscription to events ends only
@@ -83,10 +84,10 @@ func (h *Hub) askNextOutboxes() {
 
 // askOutbox asks a shard until it has sent the events up to an entry, or up to its last one.
 func (h *Hub) askOutbox(shard cluster.HashRange, upTo uint64, pause time.Duration) {
-	h.options.Submit(router.Call{To: shard, Body: command.UnsentBody(), Done: func(result router.Result) {
+	h.options.Submit(router.Call{To: shard, Body: topiclog.UnsentBody(), Done: func(result router.Result) {
 		h.mu.Lock()
 		defer h.unlock()
-		switch unsent, last, err := command.ReadUnsent(result.Body); {
+		switch unsent, last, err := topiclog.ReadUnsent(result.Body); {
 		case errors.Is(result.Err, cluster.ErrSplit):
 			h.rounds.left = append(h.rounds.left, shard)
 			h.later(pause, h.askNextOutboxes)

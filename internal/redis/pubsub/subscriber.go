@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/topiclog"
 )
 
 const (
@@ -80,7 +81,7 @@ func (s *subscription) bytes() int { return len(s.members) * (MemberBytes + len(
 
 // message is one that some mailboxes have.
 type message struct {
-	command.Message
+	topiclog.Message
 	// publisher and turn are its Turn's place, or zero.
 	publisher, turn uint64
 	readers         int

@@ -1,4 +1,4 @@
-package command
+package topiclog
 
 import (
 	"encoding/binary"
@@ -7,6 +7,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -17,37 +18,39 @@ import (
 const errUncounted resp.Error = "NOTAPPLIED subscribers cannot be counted until their shard has taken writes for a few seconds"
 
 // overdueAt is when a bell with some expiry has gone unrenewed for countedLife.
-func overdueAt(expiry cluster.Millis) cluster.Millis { return expiry.Add(countedLife - bellLife) }
+func overdueAt(expiry cluster.Millis) cluster.Millis {
+	return expiry.Add(countedLife - command.BellLife)
+}
 
 // excused reports whether a bell with some expiry has become overdue during an outage.
-func excused(x *Request, expiry cluster.Millis) bool {
+func excused(x *command.Request, expiry cluster.Millis) bool {
 	return x.OutageSince != 0 && x.OutageSince < overdueAt(expiry) && overdueAt(expiry) <= x.Now
 }
 
 // noteDeath has a write store that verdict, which a new replica could not reach.
-func (b *bell) noteDeath(x *Request) {
+func (b *bell) noteDeath(x *command.Request) {
 	if x.Writable && b.Exists() && !b.dead && overdueAt(b.Expiry) <= x.Now && !excused(x, b.Expiry) {
 		b.dead, b.changed = true, true
 	}
 }
 
 // moveAlarm is for a bell that is about to get another expiry. Its alarm has the sweep note a death that no other write meets.
-func (b *bell) moveAlarm(x *Request, expiry cluster.Millis) {
+func (b *bell) moveAlarm(x *command.Request, expiry cluster.Millis) {
 	row := b.AppendKey(nil)
 	if b.Exists() {
-		removeAlarm(x, alarmHead(x, overdueAt(b.Expiry), keyspace.OwnerID{}, row))
+		command.CancelAlarm(x, overdueAt(b.Expiry), row)
 	}
 	if expiry > x.Now {
-		setAlarm(x, overdueAt(expiry), keyspace.OwnerID{}, row)
+		command.SetAlarm(x, overdueAt(expiry), keyspace.OwnerID{}, row)
 	}
 }
 
-// judgeBell is for a bell whose alarm is due. One that an outage excuses is judged again later.
-func judgeBell(x *Request, h *keyspace.Head) {
+// JudgeBell implements command.Broker. A bell that an outage excuses is judged again later.
+func (logs) JudgeBell(x *command.Request, h keyspace.Head) {
 	e := exchange{x: x, hash: h.Hash}
 	b := e.bellOf(Listener(binary.BigEndian.Uint64(h.Name[2:])))
 	if e.saveBells(); e.err == nil && b.Exists() && !b.dead && excused(x, b.Expiry) {
-		setAlarm(x, x.Now.Add(time.Second), keyspace.OwnerID{}, h.AppendKey(nil))
+		command.SetAlarm(x, x.Now.Add(time.Second), keyspace.OwnerID{}, h.AppendKey(nil))
 	}
 }
 
@@ -78,10 +81,10 @@ func (e *exchange) countSurely(a audience) int64 {
 	return subscribers
 }
 
-// excusedRow returns nil, unless a head is an excused bell. An image knows of no outage, so it gets a row that still counts for a while.
-func excusedRow(x *Request, h *keyspace.Head) []byte {
-	if !h.Exists() || !isBell(h) || !excused(x, h.Expiry) || bellIn(*h).dead {
+// RowForImage implements command.Broker. An image knows of no outage, so for an excused bell it gets a row that still counts for a while.
+func (logs) RowForImage(x *command.Request, h keyspace.Head) []byte {
+	if !excused(x, h.Expiry) || bellIn(h).dead {
 		return nil
 	}
-	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.Kind), h.Stamp, uint64(x.Now.Add(bellLife-countedLife+ListenEvery))), h.Payload)
+	return codec.AppendBytes(codec.AppendUints(nil, uint64(h.Kind), h.Stamp, uint64(x.Now.Add(command.BellLife-countedLife+command.ListenEvery))), h.Payload)
 }

@@ -1,4 +1,4 @@
-package command
+package topiclog
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
@@ -35,18 +36,12 @@ func (e *exchange) notePublication() error {
 	return err
 }
 
-// notePublications is notePublication for each exchange whose log a transaction changes.
-func (s *staged) notePublications(x *Request) error {
-	for _, c := range s.changes {
-		h := keyspace.ParseHead(c.Key)
-		if !h.InExchange() || h.Name[1] != ofLog {
-			continue
-		}
-		if err := openExchange(x, h.Hash).notePublication(); err != nil {
-			return err
-		}
+// Staged implements command.Broker. It is notePublication for an exchange whose log a transaction changes.
+func (logs) Staged(x *command.Request, h keyspace.Head) error {
+	if h.Name[1] != ofLog {
+		return nil
 	}
-	return nil
+	return openExchange(x, h.Hash).notePublication()
 }
 
 // lookBack returns the ages of the messages that were saved within the time, oldest first, and the number after which all are wanted.

@@ -1,4 +1,4 @@
-package command
+package topiclog
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
@@ -23,13 +24,11 @@ import (
 //	drops      a row that is written whenever one of those shards had to drop events
 //
 // So a message costs in proportion to the gateways that want it, a gateway watches one row, and a gap always shows.
-const ofChannels, ofPatterns, ofLog, ofBell, ofSource, ofDrops = 'c', 'p', 'l', 'b', 's', 'd'
+const ofChannels, ofPatterns, ofLog, ofSource, ofDrops = 'c', 'p', 'l', 's', 'd'
 
 const (
-	// ListenEvery is how often a gateway renews its bell. Its subscribers count for countedLife after that, and get messages for bellLife.
-	ListenEvery = 5 * time.Second
-	countedLife = 3 * ListenEvery
-	bellLife    = 5 * time.Minute
+	// countedLife is how long a gateway's subscribers count after it has renewed its bell.
+	countedLife = 3 * command.ListenEvery
 
 	// MessageLife is how long an exchange keeps a message.
 	MessageLife = time.Minute
@@ -72,10 +71,10 @@ func (a audience) with(l Listener, n uint64) audience { return codec.AppendUints
 type Message struct {
 	Number uint64
 	// Kind is Channel or ShardChannel.
-	Kind             TopicKind
+	Kind             command.TopicKind
 	Channel, Payload []byte
 	// Turn may be empty.
-	Turn Turn
+	Turn command.Turn
 	// Unaddressed means that a listener gets it only for a Lookback.
 	Unaddressed bool
 }
@@ -87,7 +86,7 @@ func (m *Message) append(dst []byte) []byte {
 
 // readMessage allows for an element of a log that an earlier release has written without a Turn.
 func readMessage(r *codec.Reader) Message {
-	m := Message{Number: r.Uint(), Kind: TopicKind(r.Uint()), Channel: r.Bytes(), Payload: r.Bytes()}
+	m := Message{Number: r.Uint(), Kind: command.TopicKind(r.Uint()), Channel: r.Bytes(), Payload: r.Bytes()}
 	if r.More() {
 		m.Turn = r.Bytes()
 	}
@@ -108,7 +107,7 @@ func readLogged(element []byte) logged {
 
 // exchange is one that a command has opened. Its changes count once commit is called.
 type exchange struct {
-	x             *Request
+	x             *command.Request
 	hash          uint64
 	channels, log *keyspace.Collection
 	patterns      keyspace.Head
@@ -135,9 +134,7 @@ func bellIn(h keyspace.Head) *bell {
 	return b
 }
 
-func isBell(h *keyspace.Head) bool { return h.InExchange() && h.Name[1] == ofBell }
-
-func openExchange(x *Request, hash uint64) *exchange {
+func openExchange(x *command.Request, hash uint64) *exchange {
 	e := &exchange{x: x, hash: hash}
 	e.channels, e.log, e.patterns = x.CollectionOf(new(e.load(ofChannels)), keyspace.HashKind), x.CollectionOf(new(e.load(ofLog)), keyspace.ListKind), e.load(ofPatterns)
 	return e
@@ -155,7 +152,7 @@ func (e *exchange) load(name ...byte) keyspace.Head {
 func (e *exchange) bellOf(l Listener) *bell {
 	at, known := slices.BinarySearchFunc(e.bells, l, func(b *bell, l Listener) int { return cmp.Compare(b.listener, l) })
 	if !known {
-		b := bellIn(e.load(binary.BigEndian.AppendUint64([]byte{ofBell}, uint64(l))...))
+		b := bellIn(e.load(binary.BigEndian.AppendUint64([]byte{command.OfBell}, uint64(l))...))
 		b.listener = l
 		b.noteDeath(e.x)
 		e.bells = slices.Insert(e.bells, at, b)
@@ -175,7 +172,7 @@ func (e *exchange) publish(m Message, keep bool) (subscribers int64) {
 	to := audience(slices.Clip(direct))
 	e.x.Work += len(e.patterns.Payload) / keyspace.WorkBytes
 	for pattern, a := range e.eachPattern {
-		if m.Kind == Channel && e.x.match(pattern, m.Channel) {
+		if m.Kind == command.Channel && e.x.Match(pattern, m.Channel) {
 			to = append(to, a...)
 		}
 	}
@@ -227,7 +224,7 @@ func (e *exchange) trim(before cluster.Millis) {
 
 // outlast reports whether a head had to be given more time, to outlive the bells. A message without an audience has met none.
 func (e *exchange) outlast(h *keyspace.Head) bool {
-	life := bellLife
+	life := command.BellLife
 	if len(e.bells) == 0 {
 		life = MessageLife / 2
 	}

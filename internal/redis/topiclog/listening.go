@@ -1,4 +1,4 @@
-package command
+package topiclog
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
@@ -33,7 +34,7 @@ type Tuning struct {
 
 // Interest is how many of a gateway's clients subscribe to a topic.
 type Interest struct {
-	Topic
+	command.Topic
 	Subscribers int
 }
 
@@ -64,11 +65,11 @@ func (t Tuning) body(name string, first []byte) []byte {
 	if back := t.Lookback; back != nil {
 		second = codec.AppendUints(second, back.After, codec.Flag(back.All), uint64(back.Within))
 	}
-	return Body(Args{[]byte(name), first, second})
+	return command.Body(command.Args{[]byte(name), first, second})
 }
 
 // readTuning takes a reader of a command's first argument.
-func readTuning(r *codec.Reader, args Args) Tuning {
+func readTuning(r *codec.Reader, args command.Args) Tuning {
 	t := Tuning{Exchange: r.Uint(), Listener: Listener(r.Uint()), Heard: r.Uint()}
 	second := codec.NewReader(slices.Concat(args[2:]...))
 	t.Serial = second.Uint()
@@ -88,7 +89,9 @@ func (e *exchange) newsFor(t Tuning) News {
 }
 
 // WatchBody returns a watch for a message after Heard.
-func (t Tuning) WatchBody() []byte { return Body(Args{[]byte("_ready"), []byte("_rung"), t.encode()}) }
+func (t Tuning) WatchBody() []byte {
+	return command.Body(command.Args{[]byte("_ready"), []byte("_rung"), t.encode()})
+}
 
 // HearBody returns a read of the messages after Heard.
 func (t Tuning) HearBody() []byte { return t.body("_hear", t.encode()) }
@@ -128,7 +131,7 @@ func (n *News) encode() []byte {
 
 // ReadNews reads the reply to a HearBody or a ListenBody, and keeps parts of it.
 func ReadNews(reply []byte) (News, error) {
-	v, err := Reply(reply)
+	v, err := command.Reply(reply)
 	if err != nil {
 		return News{}, err
 	}
@@ -153,16 +156,16 @@ func ReadNews(reply []byte) (News, error) {
 }
 
 // rung is "_rung". The bell is the only row that it reads.
-func rung(x *Request, args Args) error {
+func rung(x *command.Request, args command.Args) error {
 	r := codec.NewReader(args[1])
 	t := readTuning(&r, args)
 	e := exchange{x: x, hash: t.Exchange}
 	b := e.bellOf(t.Listener)
-	return cmp.Or(e.err, x.boolean(!b.Exists() || b.latest != t.Heard))
+	return cmp.Or(e.err, x.Boolean(!b.Exists() || b.latest != t.Heard))
 }
 
 // hear is "_hear". It goes back from the listener's latest message, and so reads no other's, unless it looks back.
-func hear(x *Request, args Args) error {
+func hear(x *command.Request, args command.Args) error {
 	r := codec.NewReader(args[1])
 	t := readTuning(&r, args)
 	e := openExchange(x, t.Exchange)
@@ -215,7 +218,7 @@ func (m *Message) size() int {
 }
 
 // listen is "_listen".
-func listen(x *Request, args Args) error {
+func listen(x *command.Request, args command.Args) error {
 	r := codec.NewReader(args[1])
 	t, stays := readTuning(&r, args), r.Bool()
 	e := openExchange(x, t.Exchange)
@@ -225,20 +228,20 @@ func listen(x *Request, args Args) error {
 		news.Serial = b.serial + 1
 	}
 	b.serial, b.dead = news.Serial, false
-	if b.Exists() && (!r.More() || x.random().IntN(tidyChannels) == 0) {
-		e.trim(b.Expiry.Add(-bellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
+	if b.Exists() && (!r.More() || x.Random().IntN(tidyChannels) == 0) {
+		e.trim(b.Expiry.Add(-command.BellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message
 		e.tidy()
 	}
 	expiry := x.Now
 	if stays {
-		expiry = x.Now.Add(bellLife)
+		expiry = x.Now.Add(command.BellLife)
 	}
 	b.moveAlarm(x, expiry)
 	b.Kind, b.Expiry, b.changed = keyspace.StringKind, expiry, true
 	patterns := patternTable{e: e}
 	for at := 0; r.More() && x.Exceeded() == nil; at++ {
 		var fits bool
-		if subscribers, kind, name := r.Uint(), TopicKind(r.Uint()), r.Bytes(); kind == Pattern {
+		if subscribers, kind, name := r.Uint(), command.TopicKind(r.Uint()), r.Bytes(); kind == command.Pattern {
 			fits = patterns.listen(name, t.Listener, subscribers)
 		} else {
 			fits = e.listenToChannel(append([]byte{byte(kind)}, name...), t.Listener, subscribers)
@@ -248,7 +251,7 @@ func listen(x *Request, args Args) error {
 		}
 	}
 	patterns.store()
-	return cmp.Or(MalformedIf(r.Err()), x.Bulk(news.encode()), e.commit())
+	return cmp.Or(command.MalformedIf(r.Err()), x.Bulk(news.encode()), e.commit())
 }
 
 // revised returns an audience with a listener's new count, and without those that are gone.
@@ -268,7 +271,7 @@ func (e *exchange) revised(old audience, listener Listener, subscribers uint64) 
 // listenToChannel reports false if the listener is new to the channel, and the exchange is full.
 func (e *exchange) listenToChannel(field []byte, listener Listener, subscribers uint64) bool {
 	old, _ := e.channels.Get(field)
-	if subscribers > 0 && audience(old).of(listener) == 0 && (e.channels.Values() >= MaxMembers/2 || e.channels.Bytes >= MaxCollectionBytes/2) {
+	if subscribers > 0 && audience(old).of(listener) == 0 && (e.channels.Values() >= command.MaxMembers/2 || e.channels.Bytes >= command.MaxCollectionBytes/2) {
 		return false
 	}
 	e.setChannel(field, e.revised(old, listener, subscribers))
@@ -329,7 +332,7 @@ func (e *exchange) setChannel(field []byte, a audience) {
 
 // tidy removes some of what dead gateways have left.
 func (e *exchange) tidy() {
-	for _, m := range e.channels.Sample(e.x.random(), tidyChannels) {
+	for _, m := range e.channels.Sample(e.x.Random(), tidyChannels) {
 		if a := e.revised(m.Value, 0, 0); len(a) != len(m.Value) {
 			e.setChannel(m.Name, a)
 		}

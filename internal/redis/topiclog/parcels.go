@@ -1,4 +1,4 @@
-package command
+package topiclog
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
@@ -49,9 +50,9 @@ func (in *intake) encode() []byte {
 }
 
 // publishEvents is "_events exchange", which takes a step of the call's Parcel.
-func publishEvents(x *Request, args Args) error {
+func publishEvents(x *command.Request, args command.Args) error {
 	if x.Parcel == nil {
-		return ErrMalformed
+		return command.ErrMalformed
 	}
 	x.Admitted = true
 	e := openExchange(x, cluster.Hash(args[1]))
@@ -92,7 +93,7 @@ func (in *intake) step(e *exchange, entries []eval.EntryEvents) (done bool) {
 
 // publishEvent reads one that events.emit has written, or eval.EventsDropped.
 func (e *exchange) publishEvent(r *codec.Reader) {
-	kinds, db, name, key := EventKinds(r.Uint())*byKey, r.Uint(), r.Bytes(), r.Bytes()
+	kinds, db, name, key := command.EventKinds(r.Uint())*command.ByKey, r.Uint(), r.Bytes(), r.Bytes()
 	if kinds == 0 {
 		if drops := e.load(ofDrops); e.err == nil {
 			drops.Kind = keyspace.StringKind
@@ -100,26 +101,26 @@ func (e *exchange) publishEvent(r *codec.Reader) {
 		}
 	}
 	e.x.Work += 1 + len(e.patterns.Payload)*len(key)/keyspace.WorkBytes // a match counts nothing for a short pattern
-	if kinds&byKey != 0 {
+	if kinds&command.ByKey != 0 {
 		e.publish(Message{Channel: fmt.Appendf(nil, "__keyspace@%d__:%s", db, key), Payload: name}, false)
 	}
-	if kinds&byEvent != 0 {
+	if kinds&command.ByEvent != 0 {
 		e.publish(Message{Channel: fmt.Appendf(nil, "__keyevent@%d__:%s", db, name), Payload: key}, false)
 	}
 }
 
 // UnsentBody returns a read of how far a shard has sent its events.
-func UnsentBody() []byte { return Body(Words("_unsent")) }
+func UnsentBody() []byte { return command.Body(command.Words("_unsent")) }
 
 // ReadUnsent reads its reply: the first entry whose events are not at their exchange, or zero, and the shard's last entry.
 func ReadUnsent(reply []byte) (unsent, last uint64, err error) {
-	v, err := Reply(reply)
+	v, err := command.Reply(reply)
 	r := codec.NewReader(v.Text)
 	return r.Uint(), r.Uint(), cmp.Or(err, r.Err())
 }
 
 // tellUnsent is "_unsent".
-func tellUnsent(x *Request, _ Args) error {
+func tellUnsent(x *command.Request, _ command.Args) error {
 	if x.Unsent != 0 && x.Lane < eval.Large { // which only the leader has, and that gets the receipts
 		return x.NeedLane(eval.Large)
 	}
