@@ -106,6 +106,9 @@ def beside(m, names):
 
 
 def instead(m, names):
+    if len(names) == 3 and len(m.originals) == 6:
+        # A shard whose standby is among the three would admit the copies, and the "true" disks would then be three old ones.
+        names = names + [name for name in m.originals if name not in names][:1]
     take_images(m, names)
     others = dice.choice([[], [n for n in m.originals if n not in names]])
     stop(m, names + others, any_stop())
