@@ -52,7 +52,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/node/twin.go", "if self.Outbid != r.passed {", "if false {"}},
 		"a replica follows a twin's revival at once": {catcher{"core/replica", "^TestAnAdmittedReplicaPutsOffARevival", "follows at once"},
 			edit{"core/replica/kinship.go", " || k.putsOff(r, m.Era)", ""}},
-		"twins of two histories serve": {simulated("TestTermClonesThatNothingTellsApartRollNothingBack", "has rolled back"),
+		"twins of two histories serve": {catcher{"core/node", "^TestANodeWhoseTwinIsOfAnotherHistory", "version 2 it answers: true"},
 			edit{"core/node/twin.go", "return r.answered != nil || r.now.Mono < r.partedUntil", "return false"}},
 		"a stray that was overtaken passes for an earlier stage": {catcher{"core/replica", "^TestAStrayThatHasAppliedPast", "passed by: false"},
 			edit{"core/replica/kinship.go", "if r.kinship.overtaken {", "if false {"}},
