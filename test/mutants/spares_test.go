@@ -16,6 +16,8 @@ func TestSpareCopyMutants(t *testing.T) {
 			edit{"core/replica/rescue/spare.go", "|| n.onlyOwnPoolStays()", "|| false"}},
 		"one pool fetches only one last copy": {simulated("TestASecondCopyOutlivesAFirstThatDiesLate", "the shard is lost"),
 			edit{"core/planner/next.go", "secondCopy(p, s), ", ""}},
+		"a follower trims the log that the spare needs": {simulated("TestAFollowerKeepsTheLogForTheSpare", "is trimmed"),
+			edit{"core/replica/rescue/spare.go", "s.spare.feed = spareFeed{to: node, least: s.prev()}", ""}},
 		"the second copy is thrown away": {simulated("TestTheSecondCopyBecomesTheSpare", "a saved write died"),
 			edit{"core/replica/apply.go", "r.rescue.OnMemberDropped(m.Node)", ""}},
 		"no spare copy goes to another cell": {simulated("TestASpareCopyGoesToAnotherCell", "has no spare copy"),

@@ -158,9 +158,9 @@ func (r *Replica) wantedFrom() (lagging, keep uint64) {
 		var spooled uint64
 		lagging, spooled = r.leader.replication.WantedFrom()
 		keep = min(keep, spooled)
-		if !r.host.replication.Cramped {
-			keep = r.leader.rescue.KeepForSpare(keep)
-		}
+	}
+	if !r.host.replication.Cramped {
+		keep = r.rescue.KeepForSpare(keep)
 	}
 	if !r.host.replication.Cramped && r.Unreadable() {
 		keep = min(keep, r.log.prevIndex) // it can give no snapshot, and the only sound rows may be a laggard's

@@ -132,6 +132,43 @@ func TestTheSecondCopyBecomesTheSpare(t *testing.T) {
 	}
 }
 
+// The second copy is dropped as a member while the voter that stays still follows. Clients then write enough
+// for a checkpoint, before the lead reaches that voter.
+func TestAFollowerKeepsTheLogForTheSpare(t *testing.T) {
+	inStory(t, func(t *testing.T, s *stage) {
+		stayer := s.followers[0]
+		s.spare(stayer)
+		second := s.machines[len(s.machines)-1]
+		s.setup.copyTime = time.Hour
+		s.pass(2 * time.Second)
+		release := s.ensnare(func(_, to *host, f *wire.Frame) bool { return to == &stayer.host && s.carries(f, wire.Offer) })
+		isMember := func() bool { return s.ledger(s.shard).newest().On(second.id) != nil }
+		s.sendOrder(s.lead, s.shard, wire.AddReplica, second.id, stayer.replicas[s.shard].replica.ID())
+		if !s.await(time.Second, isMember) {
+			t.Fatal("the second machine is no member")
+		}
+		for _, m := range s.allBut(stayer, second) {
+			s.announce(m, time.Minute)
+		}
+		if !s.await(20*time.Second, func() bool { return !isMember() }) {
+			t.Fatal("the second copy is not dropped")
+		}
+		s.pass(100 * time.Millisecond)
+		follower := stayer.replicas[s.shard].replica
+		dropped := follower.Applied()
+		for range 100 {
+			s.write(s.near)
+		}
+		_, kept := follower.EntryTerm(dropped)
+		if follower.Leads() || !kept {
+			t.Errorf("the log after %d is trimmed, or its replica leads: %v", dropped, follower)
+		}
+		release(false)
+		s.setup.copyTime = time.Second / 2
+		s.restartNow(second)
+	})
+}
+
 // A wave leaves one machine in each cell, both of one pool. They look again once guests that nobody needs are forgotten.
 func TestASpareCopyGoesToAnotherCell(t *testing.T) {
 	inFoundedCells(t, 6, func(s *stage) {

@@ -64,6 +64,8 @@ func (s *Shard) OnMemberDropped(node cluster.NodeID) {
 	s.spare.begun = node
 	if s.leader != nil {
 		s.OrderSpare() // before the log that was kept for it goes
+	} else {
+		s.spare.feed = spareFeed{to: node, least: s.prev()} // it is about to lead, and must have that log then
 	}
 }
 

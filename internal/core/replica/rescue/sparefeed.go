@@ -78,11 +78,12 @@ func (s *Shard) OnSpareReply(from cluster.NodeID, m *wire.ShardMessage) {
 	}
 }
 
-// KeepForSpare returns the index after which the leader keeps the log, if it would otherwise keep it after another.
-func (l *Leader) KeepForSpare(keep uint64) uint64 {
-	f := &l.shard.spare.feed
+// KeepForSpare returns the index after which the replica keeps the log, if it would otherwise keep it after another.
+// A follower keeps it only while its pool is the last that stays, since the lead is then on its way to it.
+func (s *Shard) KeepForSpare(keep uint64) uint64 {
+	f := &s.spare.feed
 	has := max(f.reach, f.least)
-	if f.to == 0 || has < l.shard.prev() {
+	if f.to == 0 || has < s.prev() || (s.leader == nil && !s.node.onlyOwnPoolStays()) {
 		return keep
 	}
 	return min(keep, has)
