@@ -14,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/admin"
 )
@@ -111,8 +112,31 @@ func (c *cluster) strangersGetNowhere(t *testing.T) {
 	}
 }
 
+// backupMetrics returns those of a process that takes backups on a schedule.
+func (c *cluster) backupMetrics(t *testing.T) string {
+	const scheduler = nodes + 3
+	backup := c.command(t.Context(), "backup", "--to", "backups", "--every", "1h", "--http", c.httpAddr(scheduler),
+		"--http-tls-cert", "cert", "--http-tls-key", "key")
+	if err := backup.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		_ = backup.Process.Signal(os.Interrupt)
+		_ = backup.Wait()
+	}()
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		code, body := c.get(scheduler, "/metrics", httpPassword)
+		if code == http.StatusOK && !strings.Contains(body, "\nspotkv_backup_covered_timestamp_seconds 0\n") {
+			return body
+		}
+		if time.Since(start) > patience {
+			t.Fatalf("no backup has ended: %d %.200s", code, body)
+		}
+	}
+}
+
 func (c *cluster) metricsExist(t *testing.T) {
-	var served string
+	served := c.backupMetrics(t)
 	for _, path := range []string{"/metrics", "/metrics/cluster"} {
 		for _, i := range []int{0, nodes} {
 			_, body := c.get(i, path, httpPassword)
