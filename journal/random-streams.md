@@ -30,7 +30,7 @@ A bug that needs a window of a millisecond still comes and goes with a change. I
 
 ## Plants that were caught by luck
 
-Four planted bugs were missed under the new deal. `-timing 1` then missed no other. Later changes of the core showed the last two.
+Four planted bugs were missed under the new deal. `-timing 1` then missed no other. Later changes of the core showed the others.
 
 | Plant | It had needed | Now |
 |---|---|---|
@@ -40,5 +40,6 @@ Four planted bugs were missed under the new deal. `-timing 1` then missed no oth
 | Only the atlas tells that a source may be of another cell | A shard that the other cell's planner did not hold | The test requires every shard to be fetched within 3 s |
 | A voter with a signal is never replaced in a crowded zone | A write to fall into a refusal of a few milliseconds: 5 deals of 8 | Clients hardly pause at that time: 8 of 8 |
 | A damaged replica trims its log | One seed: 7 deals of 8 | Four seeds: 8 of 8 |
+| A doomed standby bars its pool; a mend from a source that is behind | One seed, which `-timing 2` spoilt | Four seeds |
 
 Plants that are left to random seeds were caught after up to 272 seeds in one deal, and 351 in the other. With a limit of 1,000, such a plant would be missed about once in fifty deals. The limit is now 3,000, which costs nothing in any other run.

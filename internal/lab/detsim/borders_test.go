@@ -261,18 +261,20 @@ func TestSpareCopiesGiveWayToAnotherCell(t *testing.T) {
 // Two voters stay, and the only other machine that does is in the pool of the doomed standby.
 func TestADoomedStandbyGivesUpItsPool(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 1, 6, 1, 1, func(w *world) {
-		w.setup.onDemand, w.setup.standbys = 0, true
-		w.foundAndSettle()
-		w.setup.profile = scripted
-		s, voters := &stage{world: w}, w.voters(0)
-		standby := w.machinesWhere(func(m *machine) bool { return !slices.Contains(voters, m) })[0]
-		for _, m := range voters[:2] { // so that the planner hears all notices at once
-			w.after(50*time.Millisecond, m.process.pause(false))
-		}
-		w.after(time.Second, func() { s.spare(standby) })
-		s.mustOutlive(append(voters[2:], standby))
-	})
+	for seed := uint64(1); seed <= 4; seed++ {
+		inFleet(t, seed, 6, 1, 1, func(w *world) {
+			w.setup.onDemand, w.setup.standbys = 0, true
+			w.foundAndSettle()
+			w.setup.profile = scripted
+			s, voters := &stage{world: w}, w.voters(0)
+			standby := w.machinesWhere(func(m *machine) bool { return !slices.Contains(voters, m) })[0]
+			for _, m := range voters[:2] { // so that the planner hears all notices at once
+				w.after(50*time.Millisecond, m.process.pause(false))
+			}
+			w.after(time.Second, func() { s.spare(standby) })
+			s.mustOutlive(append(voters[2:], standby))
+		})
+	}
 }
 
 // Most or all of one cell goes, and some of the other. The bound knows no border, and judges what is lost or parked.

@@ -41,20 +41,22 @@ func TestAShardHealsWhileEachRowIsSoundSomewhere(t *testing.T) {
 // The writes are enough for a checkpoint, and few enough for the log to keep them all.
 func TestAMendWaitsForASourceThatIsBehind(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 1, 7, 1, 1, func(w *world) {
-		release := w.spoilAllButALaggard(4<<10, 200)
-		w.pass(time.Second)
-		if w.reached[badBlockMended] > 0 || w.reached[patchLacking] == 0 {
-			t.Errorf("with the source behind, %d replicas were mended, from %d patches with holes", w.reached[badBlockMended], w.reached[patchLacking])
-		}
-		release(true)
-		if !w.await(healTime, w.noBadBlocks) || w.reached[badBlockMended] == 0 {
-			t.Errorf("%d of four replicas were mended once the source could catch up", w.reached[badBlockMended])
-		}
-		w.heal()
-		w.useEveryKey()
-		w.checkHistory()
-	})
+	for seed := uint64(1); seed <= 4; seed++ {
+		inFleet(t, seed, 7, 1, 1, func(w *world) {
+			release := w.spoilAllButALaggard(4<<10, 200)
+			w.pass(time.Second)
+			if w.reached[badBlockMended] > 0 || w.reached[patchLacking] == 0 {
+				t.Errorf("with the source behind, %d replicas were mended, from %d patches with holes", w.reached[badBlockMended], w.reached[patchLacking])
+			}
+			release(true)
+			if !w.await(healTime, w.noBadBlocks) || w.reached[badBlockMended] == 0 {
+				t.Errorf("%d of four replicas were mended once the source could catch up", w.reached[badBlockMended])
+			}
+			w.heal()
+			w.useEveryKey()
+			w.checkHistory()
+		})
+	}
 }
 
 // More is written meanwhile than a snapshot would cost, but no replica can give one.
