@@ -51,4 +51,4 @@ The expected failure on `TIME` across cells showed its fall in only 4 of 30 runs
 **An unconfirmed subscriber in a failover.** Since exchanges keep messages, one is still missed if its shard's leader changes before the subscription is confirmed (`unconfirmed_subscriber_in_a_failover`, three runs of three).
 A Valkey that stands still misses it too, and confirms the subscription all the same, if the publisher's connection was ready first (`unconfirmed_subscriber_in_a_stall_on_valkey`, three of three). So it is a term.
 
-**A patient write that gets `UNKNOWN`** after its gateway was away for minutes is none. A gateway stood still for 290 s, and 17 writes of its 32 clients got that. None applied twice. A Valkey that stands still answers them all.
+**A patient write that gets `UNKNOWN`** after its gateway was away for minutes is none. A gateway stood still for 290 s, and 17 writes of its 32 clients got that. None applied twice. A Valkey that stands still answers them all. `patient_write_outlasts_its_token` is its expected failure.
