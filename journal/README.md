@@ -180,6 +180,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A test of splits and added cells](growth-review.md)
 - [A review of the faster paths](review-of-faster-paths.md)
 - [Random streams of the simulation](random-streams.md)
+- [The fault checks after the losses of 0.9 were closed](fault-checks-after-the-losses.md)
 
 ## Figures of earlier releases
 

@@ -11,6 +11,8 @@ Two redesigns each had a prototype, and they disagree about one thing: what a ne
 
 Together, a takeover would wait for the slowest of up to 256 gateways, and a dead gateway would stop whole shards. The express also takes three round trips, so it does nothing for the main job, whose pipelines have two to four commands.
 
+Order also fails by itself on uneven hosts. With up to four requests in order, today's trains [collapse there](bugs/pipelines-collapse-on-uneven-hosts.md), to a p99 of seconds. So takeover alone cannot meet the targets for such hosts, and steps 3 and 4 below should follow it at once.
+
 ## The rule that settles it
 
 > **All that a leader needs in order to serve is in its shard's log.** A new leader waits for its own first entry, and for no gateway. Whatever an absent gateway left behind holds up only the keys that it names.

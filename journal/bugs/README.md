@@ -17,6 +17,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
 - [A filled node that has been replaced can keep its files](filled-node-keeps-its-files.md)
+- [The last voter trimmed the log that its spare copy needed](follower-trims-the-spares-log.md)
 - [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
@@ -31,6 +32,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
+- [Ordered pipelines collapse on uneven hosts](pipelines-collapse-on-uneven-hosts.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)

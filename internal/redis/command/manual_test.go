@@ -21,7 +21,7 @@ const preface = `# Commands
 Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~.
 [Clients](clients.md) lists what differs.
 
-A command, transaction or script may have keys of [any hash tags](modelling.md), and is atomic, but for a [bug](known-issues.md#lost-data) in gateways of 0.8.
+A command, transaction or script may have keys of [any hash tags](modelling.md), and is atomic.
 A gateway refuses the commands marked *off by default* unless it has ~--allow-flush~.
 
 ## Limits
