@@ -59,8 +59,9 @@ It replaces `bench/loaded-wave`, which was one wave on one build, unordered. `--
   Probably nothing ticked here: the packets stayed at 13.3, and fell to about 7 only on a host that had much time stolen. Disks in memory and three gateways may be why. **So `quiet-calm` does not yet show what ticks cost.** `0165adb7@SPOTKV_TICK=always` forces them, and `--disks` takes a real disk. Neither was tried.
 - Through a wave with notice 0.9 has 0.45 times the first version's tail, where that load saw 1.2. These rows have 6 MB a node and unlimited links, so they copy little.
 - **On uneven hosts [ordered pipelines collapse](bugs/pipelines-collapse-on-uneven-hosts.md).** I had expected about twice the 133 to 356 ms of single requests.
-- The fixes since 0.9 left the tail of the calm and of a notice as it was. CPU was 5% higher in each of three pairs in `quiet-calm`. In the other two quiet rows it was higher in four pairs of six, by medians 2 to 3%. The cause was not traced.
-- Through a silent loss, reads were worse than 0.9's in all three pairs. A second set met a starved host and settles nothing. It needs more runs.
+- The fixes since 0.9 left the tail of the calm and of a notice as it was. CPU was 5% higher in each of three pairs in `quiet-calm`. In the other two quiet rows it was higher in five pairs of nine, so that may be noise.
+- Through a silent loss, reads were worse than 0.9's in the first three pairs, and I took that for a regression. A second set met a starved host. In a third, on a quiet one, the two were alike. This row varies fivefold, and needs more than three runs.
+- With one request a round trip, 0.9 has 54 to 68 ms for reads and 311 to 332 for writes on uneven hosts. The script that this weather comes from saw 49 to 55, and 164 to 332.
 
 ## Every run
 
@@ -89,8 +90,17 @@ Each set had a virtual machine of 32 cores to itself, but not its host. *Now* is
 | `uneven-busy`, the same | First | 369, 385, 283 | 377, 414, 299 | 1510, 896, 791 | 0 | 1202, 1201, 1203 | 0.3, 0.4, 0.2 |
 | | 0.9 | 6291, 6357, 5964 | 5505, 5439, 5177 | 14135, 15245, 14191 | 58864, 59061, 53092 | 1027, 968, 922 | 1.7, 0.1, 0 |
 | | Now | 6357, 6357, 6685 | 5374, 5767, 5767 | 14888, 13906, 13473 | 62592, 64740, 57972 | 973, 931, 935 | 0.7, 0.1, 0 |
+| `quiet-silent`, seeds 4 to 6, `efddbb86` | 0.9 | 27, 19, 11 | 22, 43, 16 | 249, 227, 225 | 0 | 1560, 1401, 1387 | 0 |
+| | Now | 25, 10, 12 | 22, 15, 28 | 260, 229, 221 | 0 | 1445, 1457, 1370 | 0 |
+| `uneven-notice`, seed 3, the same | First | 262 | 270 | 455 | 0 | 3195 | **9.4** |
+| | 0.9 | 5374 | 4784 | 28067 | 4257 | 2598 | 1.4 |
+| | Now | 3080 | 2851 | 4728 | 227 | 2329 | 0 |
+| `uneven-calm --pipeline 1`, the same | First | 129, 127, 172 | 128, 122, 188 | 384, 348, 516 | 0 | 3185, 3201, 3219 | 0.6, 1.1, **13** |
+| | 0.9 | 90, 68, 54 | 240, 311, 332 | 788, 644, 689 | 0 | 2094, 1843, 1937 | **13**, 0.6, 1.9 |
+| | Now | 69, 88, 62 | 262, 270, 373 | 681, 934, 795 | 0 | 1866, 2182, 1752 | 1.5, **13**, 0.6 |
 
-One set, of `a7cad3b8`, met a starved host. It is in no median. One p99 pair was cut from its output.
+The manual's figures leave out runs with over 3% stolen, which are in bold.
+One set, of `a7cad3b8`, met a starved host. It is in no median. The line of one run was cut off, and its missing figures have a question mark.
 
 | Set | Build | Reads' p99 | Writes' p99 | Stall | Errors | CPU, µs | Stolen, % |
 |---|---|--:|--:|--:|--:|--:|--:|
