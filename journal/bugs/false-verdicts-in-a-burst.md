@@ -29,3 +29,9 @@ Each of those five has one to four false verdicts, and no failed request. So few
 Without the fix, `starved-boxes` has too many false verdicts on seeds 6 and 7 of the first eight, and on 7 too high a p99. Their cause was not sought.
 
 **Test.** `TestUnderOverloadALatePingGetsLongerThanTheLongestRoundTrip`. `TestOpenBugAnOverloadedCellTakesALiveMachineForDead` shows what is left. On the way to 0.9, six of the first 24 seeds had it, and no other failure.
+
+## Starved machines show it too
+
+Release 0.9's tests played `starved-pools` and `starved-boxes` only on seeds 1 and 2, which pass. [Other seeds](../changed-tests/reading-since-0.9.md) take starved machines for dead too often, in 0.9 as today.
+One seed of `starved-pools` also stalls a request for 1.27 s, against a limit of 1 s. No request fails. The cause was not sought.
+`TestOpenBugStarvedPoolsAreTakenForDeadAndStallRequests` and `TestOpenBugStarvedBoxesAreTakenForDead` show it.

@@ -25,3 +25,5 @@ This is looser where a limit is missed on three seeds of eight or fewer: such a 
 
 `TestARecoveryFindsAChildInItsParentsOldCopy` failed in 3 of 12 deals of the delays, only because one of its four seeds let the survivor apply the split after all.
 Four seeds must still reach the hazard, now of at most eight, and every seed that is played is judged.
+
+**Later,** [a second reading](reading-since-0.9.md) took the storms' quota out again.

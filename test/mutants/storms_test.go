@@ -36,7 +36,7 @@ var stormMutants = []struct {
 	}},
 }
 
-// TestStormMutants plays one seed, and three more if that misses the bug.
+// TestStormMutants plays the seed that detsim's own test shows to pass without them.
 func TestStormMutants(t *testing.T) {
 	t.Parallel()
 	for _, m := range stormMutants {
@@ -46,12 +46,8 @@ func TestStormMutants(t *testing.T) {
 			if !*plant {
 				return
 			}
-			wanted := regexp.MustCompile(`FAILED: ` + regexp.QuoteMeta(m.caughtBy))
 			out, err := overlay.simulate(t, "-storm", m.storm)
-			if !wanted.Match(out) {
-				out, err = overlay.simulate(t, "-storm", m.storm, "-from", "2", "-seeds", "3")
-			}
-			if !wanted.Match(out) {
+			if !regexp.MustCompile(`FAILED: ` + regexp.QuoteMeta(m.caughtBy)).Match(out) {
 				t.Fatalf("the storm never showed %q (%v):\n%s", m.caughtBy, err, out)
 			}
 			t.Logf("%s", out)

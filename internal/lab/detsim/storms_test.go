@@ -8,55 +8,25 @@ import (
 	"testing"
 )
 
-// A storm's limits are on times and counts, which any change of the code moves a little, and some seed then past its limit.
-// So a storm that misses a limit on one of its first seeds is judged on all of stormSeeds.
-const (
-	stormSeeds = 8
-	// Each limit must hold on most of them.
-	toleratedMisses = 3
-	// Those of openStormBugs are missed on about a quarter of all seeds, and must hold on three of these.
-	toleratedMissesOfABug = 5
-)
+// calmSeeds are the first seeds of each storm, on which it must keep every limit.
+const calmSeeds = 2
 
-// openStormBugs are described in journal/bugs/false-verdicts-in-a-burst.md.
-var openStormBugs = []string{falseDeaths, starvedAsDead}
-
-// stormLimits are the checks that a seed may miss. Any other, such as a failed request, fails the storm at once.
-var stormLimits = []string{
-	neverCalm, stayedStormy, stalledLong, servedLess, costMore, refusedLate, falseDeaths, starvedAsDead, feltStarved, refusedInRoom,
+// stormBug is an open bug: limits that a storm misses on some seeds. Its other checks must hold on them all.
+type stormBug struct {
+	storm  string
+	limits []string
+	// It is played on the seeds from first to last, and must keep every limit on leastKept of them.
+	first, last uint64
+	leastKept   int
 }
 
-// stormMisses lists, for each check, the seeds that did not hold it and why.
-type stormMisses map[string][]string
-
-func (m stormMisses) play(storm Storm, from, to uint64) {
-	var players sync.WaitGroup
-	results := make([]StormResult, to+1)
-	for seed := from; seed <= to; seed++ {
-		players.Go(func() { results[seed] = RunStorm(storm, SmallCell, seed, traced()) })
+// playStorm returns the checks that did not hold on a seed.
+func playStorm(storm Storm, seed uint64) []Failure {
+	failures := RunStorm(storm, SmallCell, seed, traced()).Failures
+	for i := range failures {
+		failures[i].Detail += fmt.Sprintf("\nreplay: go run ./cmd/detsim -storm %s -seed %d", storm.Name, seed)
 	}
-	players.Wait()
-	for seed, r := range results {
-		for _, f := range slices.CompactFunc(r.Failures, func(a, b Failure) bool { return a.Check == b.Check }) {
-			m[f.Check] = append(m[f.Check], fmt.Sprintf("go run ./cmd/detsim -storm %s -seed %d: %s", storm.Name, seed, f.Detail))
-		}
-	}
-}
-
-func (m stormMisses) judge(t *testing.T) {
-	for check, misses := range m {
-		tolerated := 0
-		if slices.Contains(openStormBugs, check) {
-			tolerated = toleratedMissesOfABug
-		} else if slices.Contains(stormLimits, check) {
-			tolerated = toleratedMisses
-		}
-		report := t.Logf
-		if len(misses) > tolerated {
-			report = t.Errorf
-		}
-		report("%s, in %d of %d seeds:\n%s", check, len(misses), stormSeeds, strings.Join(misses, "\n"))
-	}
+	return failures
 }
 
 func TestABusyCellReturnsToCalm(t *testing.T) {
@@ -65,32 +35,65 @@ func TestABusyCellReturnsToCalm(t *testing.T) {
 		if storm.Name == "burst" {
 			continue // it shows an open bug, and is played below
 		}
-		t.Run(storm.Name, func(t *testing.T) {
-			if storm.Name != "loss" {
-				onlyWithAllSeeds(t)
+		for seed := uint64(1); seed <= seeds(calmSeeds); seed++ {
+			t.Run(fmt.Sprint(storm.Name, "/", seed), func(t *testing.T) {
+				if storm.Name != "loss" {
+					onlyWithAllSeeds(t)
+				}
+				t.Parallel()
+				for _, f := range playStorm(storm, seed) {
+					t.Errorf("%s: %s", f.Check, f.Detail)
+				}
+			})
+		}
+	}
+}
+
+// show plays the bug's seeds, and skips the test if any of them misses one of its limits.
+func (b stormBug) show(t *testing.T) {
+	onlyWithAllSeeds(t)
+	t.Parallel()
+	storms, err := StormsNamed([]string{b.storm})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var players sync.WaitGroup
+	results := make([][]Failure, b.last-b.first+1)
+	for i := range results {
+		players.Go(func() { results[i] = playStorm(storms[0], b.first+uint64(i)) })
+	}
+	players.Wait()
+
+	var misses []string
+	kept := 0
+	for _, failures := range results {
+		if len(failures) == 0 {
+			kept++
+		}
+		for _, f := range failures {
+			if slices.Contains(b.limits, f.Check) {
+				misses = append(misses, f.Check+": "+f.Detail)
+			} else {
+				t.Errorf("%s: %s", f.Check, f.Detail)
 			}
-			t.Parallel()
-			misses, first := stormMisses{}, seeds(2)
-			misses.play(storm, 1, first)
-			if len(misses) > 0 {
-				misses.play(storm, first+1, stormSeeds)
-			}
-			misses.judge(t)
-		})
+		}
+	}
+	if kept < b.leastKept {
+		t.Errorf("only %d of %d seeds keep every limit, and %d must", kept, len(results), b.leastKept)
+	}
+	if len(misses) > 0 {
+		t.Skipf("expected to fail (journal/bugs/false-verdicts-in-a-burst.md):\n%s", strings.Join(misses, "\n"))
 	}
 }
 
 func TestOpenBugAnOverloadedCellTakesALiveMachineForDead(t *testing.T) {
-	onlyWithAllSeeds(t)
-	t.Parallel()
-	burst, err := StormsNamed([]string{"burst"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	misses := stormMisses{}
-	misses.play(burst[0], 1, stormSeeds)
-	misses.judge(t)
-	if len(misses[falseDeaths]) > 0 && !t.Failed() {
-		t.Skipf("expected to fail: %s (journal/bugs/false-verdicts-in-a-burst.md)", falseDeaths)
-	}
+	stormBug{storm: "burst", limits: []string{falseDeaths}, first: 1, last: 8, leastKept: 3}.show(t)
+}
+
+func TestOpenBugStarvedPoolsAreTakenForDeadAndStallRequests(t *testing.T) {
+	stormBug{storm: "starved-pools", limits: []string{starvedAsDead, stalledLong}, first: calmSeeds + 1, last: 8, leastKept: 2}.show(t)
+}
+
+func TestOpenBugStarvedBoxesAreTakenForDead(t *testing.T) {
+	stormBug{storm: "starved-boxes", limits: []string{starvedAsDead}, first: calmSeeds + 1, last: 8, leastKept: 2}.show(t)
 }
