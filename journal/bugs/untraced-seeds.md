@@ -63,3 +63,17 @@ Each passes on that commit with only its own fix.
 | 17995283270905 | `standbys off` did not reach a cell that opened 14 s later. The latest word now holds in every cell, and a new word is stamped above it whatever the clocks say (`TestTheLatestWordOnStandbysHoldsInEveryCell`) |
 
 9257112483 is the wait for half of one's own cell: all nine live nodes had lost power, and their table listed ten that were gone.
+
+## Open at `e31ddf73`
+
+Of 25,990 seeds from 31400000000, ten fail. None failed a check of lost writes or wrong answers, but each run ends at its first failure. None has been traced. Release 0.9 failed 4 of 30,000.
+
+| Seeds | Check |
+|---|---|
+| 31400002203 | Faults within the promise cost a shard its majority |
+| 31400007665 | After a recovery, a shard has no leader |
+| 31400014246 | A key cannot be written to a healthy cluster, since its shard's clock is past the write's deadline |
+| 31400025050 | A cell was orphaned or split in two |
+| 31400022255 | A shard does not reach its home |
+| 31400008688, 31400010424 | A shard was parked needlessly |
+| 31400019108, 31400016273, 31400006858 | A large value made a machine look dead |
