@@ -134,6 +134,7 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		{counter, "scrub_passes_total", "Times that the scrub has been through all tables.", float64(r.store.ScrubPasses)},
 		{counter, "damaged_replicas_total", "Replicas that were found with rows that cannot be read.", float64(r.store.DamagedReplicas)},
 		{counter, "log_writes_total", "Synced writes to the log.", float64(r.store.LogWrites)},
+		{counter, "log_write_seconds_total", "Time that those writes took.", r.store.LogWriteTime.Seconds()},
 		{counter, "log_blocking_writes_total", "Writes to the log that the kernel would not do in the background. They cost more CPU.", float64(r.store.BlockingLogWrites)},
 		{counter, "requests_total", "Requests received from gateways, retries included.", float64(r.requests)},
 		{counter, "frames_received_total", "Frames received. Each carries a batch of messages.", float64(r.framesIn)},

@@ -17,6 +17,8 @@ type callTimer struct {
 	// took and ended are of the longest that has returned lately.
 	took  time.Duration
 	ended time.Time
+	// total adds up all that have returned.
+	total time.Duration
 }
 
 func (t *callTimer) begin() time.Time {
@@ -32,9 +34,16 @@ func (t *callTimer) end(begun time.Time) {
 	defer t.mu.Unlock()
 	at := slices.IndexFunc(t.begun, begun.Equal)
 	t.begun = slices.Delete(t.begun, at, at+1)
+	t.total += now.Sub(begun)
 	if took := now.Sub(begun); took > t.took || now.Sub(t.ended) > endedCounts {
 		t.took, t.ended = took, now
 	}
+}
+
+func (t *callTimer) sum() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.total
 }
 
 func (t *callTimer) longest() (longest time.Duration) {
