@@ -16,6 +16,7 @@ type simCommand struct {
 	Play     simRunCommand      `cmd:"" name:"run" help:"Play a scenario under traffic, and judge it."`
 	Merge    simMergeCommand    `cmd:"" help:"Merge the parts of a run across boxes, and judge it."`
 	Seconds  simSecondsCommand  `cmd:"" help:"Show a report second by second: what was served, and what was sent."`
+	Time     simTimeCommand     `cmd:"" help:"Show where a run's time went: its phases, and what the machines did in each."`
 	Up       simUpCommand       `cmd:"" help:"Start a cluster on this box, and keep it running."`
 	Machines simMachinesCommand `cmd:"" help:"List the machines."`
 	Status   simStatusCommand   `cmd:"" help:"Show the cluster's status."`

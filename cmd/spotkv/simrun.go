@@ -26,6 +26,7 @@ type simRunCommand struct {
 	Trace        string        `placeholder:"FILE" help:"The trace that the scenario replays."`
 	Servers      string        `type:"existingfile" placeholder:"FILE" help:"Another build of spotkv, for the nodes and gateways to run."`
 	Plan         bool          `help:"Only print the timetable."`
+	Timesheets   bool          `help:"Record what each process spends its time on, for sim time. That takes a little of it."`
 	KeepDisks    bool          `help:"Keep the disks even if the run passes."`
 	NoNamespaces bool          `help:"Run on plain loopback, with no link limits and no cuts."`
 	boxFlags
@@ -44,7 +45,7 @@ func (c *simRunCommand) Run(ctx context.Context) error {
 
 func (c *simRunCommand) play(ctx context.Context, s *scenario.Scenario) (err error) {
 	// A fresh seed is small, to be easy to type and exact in any JSON reader.
-	opts := runner.Options{Dir: c.Dir, Servers: c.Servers, Seed: rand.Uint64N(1e9), NoNamespaces: c.NoNamespaces, Say: printLine}
+	opts := runner.Options{Dir: c.Dir, Servers: c.Servers, Seed: rand.Uint64N(1e9), NoNamespaces: c.NoNamespaces, Timesheets: c.Timesheets, Say: printLine}
 	if c.Seed != nil {
 		opts.Seed = *c.Seed
 	} else if len(c.Boxes) > 0 {

@@ -74,6 +74,16 @@ func (h *Histogram) Quantile(q float64) time.Duration {
 	return h.Max
 }
 
+// Over counts the durations in the buckets from that of d on.
+func (h *Histogram) Over(d time.Duration) (count uint64) {
+	for i, n := range h.Counts {
+		if h.First+i >= bucketOf(d) {
+			count += n
+		}
+	}
+	return count
+}
+
 // Summary is a histogram's usual figures, in milliseconds.
 type Summary struct {
 	Count uint64  `json:"count"`

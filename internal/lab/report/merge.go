@@ -89,6 +89,8 @@ func Merge(parts []*Part) (*Report, error) {
 		r.Shaped = r.Shaped && p.Report.Shaped
 		r.Crashes = append(r.Crashes, p.Report.Crashes...)
 		r.Stolen = append(r.Stolen, p.Report.Stolen...)
+		r.Timesheets = append(r.Timesheets, p.Report.Timesheets...)
+		r.Boxes = append(r.Boxes, p.Report.Boxes...)
 		r.Stopped = append(r.Stopped, p.Report.Stopped...)
 		r.Events = append(r.Events, p.Report.Events...)
 		for _, note := range p.Report.Notes {
@@ -121,6 +123,8 @@ func checkParts(parts []*Part) error {
 			return fmt.Errorf("the parts of boxes %d and %d are from different runs", first.Box, p.Box)
 		case a.Scenario != b.Scenario || !slices.Equal(a.Setup, b.Setup) || !reflect.DeepEqual(first.Limits, p.Limits):
 			return fmt.Errorf("boxes %d and %d played different scenarios", first.Box, p.Box)
+		case len(a.Boxes) != len(b.Boxes):
+			return fmt.Errorf("only one of boxes %d and %d kept timesheets", first.Box, p.Box)
 		case p.Box < i:
 			return fmt.Errorf("there are two parts of box %d", p.Box)
 		case p.Box > i:

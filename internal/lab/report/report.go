@@ -38,6 +38,9 @@ type Report struct {
 	Samples []Sample `json:"samples"`
 	// Sent has what nodes and gateways counted in each second. It is empty for a build that counts nothing.
 	Sent []Sent `json:"sent,omitempty"`
+	// Timesheets and Boxes are empty unless the run was asked to keep them.
+	Timesheets []Timesheet `json:"timesheets,omitempty"`
+	Boxes      []BoxSheet  `json:"boxes,omitempty"`
 	// Crashes are the processes that ended with no cause. One fails any run.
 	Crashes []string `json:"crashes,omitempty"`
 	// CopyBound is the least time in which the links, at full rate, could

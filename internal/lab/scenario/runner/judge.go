@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/lab/report"
+	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
 // countLostVoters asks where the shards are at the end, which is soon enough:
@@ -60,6 +61,11 @@ func (r *run) part() (*report.Part, error) {
 		} else {
 			rep.Crashes = append(rep.Crashes, exit.String())
 		}
+	}
+	if r.opts.Timesheets {
+		box := report.BoxSheet{Stolen: rep.Stolen.Mean(), Idle: r.idle}
+		box.Requests = traffic.Sum(rep.Traffic.Seconds).Served
+		rep.Boxes = []report.BoxSheet{box}
 	}
 	if part.Box == 0 {
 		r.describeNodes()

@@ -34,6 +34,8 @@ type Options struct {
 	Servers      string
 	Seed         uint64
 	NoNamespaces bool
+	// Timesheets records what each process spends its time on.
+	Timesheets bool
 	// With several Boxes the traffic begins at Start, and the machines stay up for
 	// Linger after it. The scenario must have been loaded for that many boxes.
 	Boxes  provider.Boxes
@@ -53,6 +55,7 @@ type run struct {
 	sim       *provider.Sim
 	generator *traffic.Generator // nil on a box with no gateway
 	local     map[string]bool    // this box's machines
+	idle      float64            // the share of the traffic's time for which its processors were
 
 	mu     sync.Mutex
 	report *report.Report

@@ -1,9 +1,7 @@
 package runner
 
 import (
-	"bufio"
 	"context"
-	"fmt"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -19,7 +17,7 @@ import (
 // counterLine is a line of monitor.TrafficPath: a counter, perhaps its kind, and its value.
 var counterLine = regexp.MustCompile(`^spotkv_(?:sent_)?(\w+)_total(?:\{kind="(\w+)"\})? (\S+)$`)
 
-// countSent follows the counters of this box's processes until ctx ends.
+// countSent follows the counters of this box's processes, and keeps their timesheets, until ctx ends.
 func (r *run) countSent(ctx context.Context) {
 	client := &http.Client{Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()
@@ -31,6 +29,9 @@ func (r *run) countSent(ctx context.Context) {
 			if m.PID != 0 && !followed[m.PID] {
 				followed[m.PID] = true
 				wg.Go(func() { r.follow(ctx, client, m, at) })
+				if r.opts.Timesheets {
+					wg.Go(func() { r.keepTimesheet(ctx, client, m, at) })
+				}
 			}
 		}
 	}
@@ -79,27 +80,18 @@ func (r *run) share(counts report.Sent, from, to time.Duration) {
 
 // readCounters finds none in a build that has none.
 func readCounters(ctx context.Context, client *http.Client, m provider.Machine) (report.Sent, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.HTTP+monitor.TrafficPath, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
 	sender := "node"
 	if m.Role == provider.Gateway {
 		sender = "gateway"
 	}
-	counts, lines := report.Sent{}, bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		if fields := counterLine.FindStringSubmatch(lines.Text()); fields != nil {
+	counts := report.Sent{}
+	err := scrape(ctx, client, m, monitor.TrafficPath, func(line string) (err error) {
+		fields := counterLine.FindStringSubmatch(line)
+		if fields != nil {
 			name := strings.TrimSuffix(sender+"."+fields[1]+"."+fields[2], ".")
-			if counts[name], err = strconv.ParseFloat(fields[3], 64); err != nil {
-				return nil, fmt.Errorf("read the counters of %s: %w", m.ID, err)
-			}
+			counts[name], err = strconv.ParseFloat(fields[3], 64)
 		}
-	}
-	return counts, lines.Err()
+		return err
+	})
+	return counts, err
 }

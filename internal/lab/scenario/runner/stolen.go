@@ -8,19 +8,25 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/report"
 )
 
-// timeStolen measures this box's stolen time until ctx ends.
+// timeStolen measures this box's stolen and idle time until ctx ends.
 func (r *run) timeStolen(ctx context.Context) {
-	stolenBefore, allBefore := processorTimes()
+	before := readProcessors()
 	<-ctx.Done()
-	if stolen, all := processorTimes(); all > allBefore {
-		r.report.Stolen = report.Stolen{(stolen - stolenBefore) / (all - allBefore)}
+	after := readProcessors()
+	all := after.all - before.all
+	if all > 0 {
+		r.report.Stolen = report.Stolen{(after.stolen - before.stolen) / all}
+		r.idle = (after.idle - before.idle) / all
 	}
 }
 
-// processorTimes returns zeros on a system without /proc.
-func processorTimes() (stolen, all float64) {
+// processorTimes are the seconds that all of a box's processors have spent.
+type processorTimes struct{ stolen, idle, all float64 }
+
+// readProcessors returns zeros on a system without /proc.
+func readProcessors() processorTimes {
 	proc, _ := procfs.NewDefaultFS()
 	stat, _ := proc.Stat()
 	c := stat.CPUTotal
-	return c.Steal, c.User + c.Nice + c.System + c.Idle + c.Iowait + c.IRQ + c.SoftIRQ + c.Steal
+	return processorTimes{c.Steal, c.Idle + c.Iowait, c.User + c.Nice + c.System + c.Idle + c.Iowait + c.IRQ + c.SoftIRQ + c.Steal}
 }
