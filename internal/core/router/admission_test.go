@@ -317,7 +317,7 @@ func TestACallWithLittleTimeLeftMayStillWaitForTheWindow(t *testing.T) {
 	hasty := &ended{}
 	w.step(func() {
 		w.router.Submit(Call{Write: true, Body: []byte("first"), Done: func(Result) {}})
-		w.router.Submit(Call{Write: true, Within: 250 * ms, Body: []byte("second"), Done: func(r Result) { *hasty = ended{Result: r, done: true} }})
+		w.router.Submit(Call{Write: true, Deadline: w.now + 250*ms, Body: []byte("second"), Done: func(r Result) { *hasty = ended{Result: r, done: true} }})
 	})
 	w.run(time.Second)
 	hasty.want(t, nil, 0)

@@ -21,14 +21,14 @@ func TestAWritesDeadlineHasPassedWhenItEndsAsUnknown(t *testing.T) {
 	}
 }
 
-func TestAHoldCountsFromWhenTheCallWasSubmitted(t *testing.T) {
+func TestACallIsNotSentOrTriedAfterItsDeadline(t *testing.T) {
 	w := newWorld(t, 1)
 	w.run(time.Minute)
 	w.script(wire.Busy)
 	for _, age := range []time.Duration{DefaultHold, DefaultHold / 2} {
 		e, start := &ended{}, w.now
 		w.step(func() {
-			w.router.Submit(Call{Write: true, Submitted: start - age, Body: []byte("old"), Done: func(r Result) { *e = ended{r, true, w.now - start} }})
+			w.router.Submit(Call{Write: true, Deadline: start - age + DefaultHold, Body: []byte("old"), Done: func(r Result) { *e = ended{r, true, w.now - start} }})
 		})
 		w.run(DefaultHold)
 		if e.want(t, ErrNotApplied, DefaultHold-age); age == DefaultHold && len(w.sent("old")) > 0 {
@@ -60,7 +60,7 @@ func TestACallWithLittleTimeLeftEndsBeforeOlderOnes(t *testing.T) {
 	w.script(wire.Busy)
 	older, hasty, start := w.submit(0, true), &ended{}, w.now
 	w.step(func() {
-		w.router.Submit(Call{Write: true, Within: time.Second, Body: []byte("body"), Done: func(r Result) { *hasty = ended{r, true, w.now - start} }})
+		w.router.Submit(Call{Write: true, Deadline: start + time.Second, Body: []byte("body"), Done: func(r Result) { *hasty = ended{r, true, w.now - start} }})
 	})
 	w.run(DefaultHold)
 	hasty.want(t, ErrNotApplied, time.Second)

@@ -15,13 +15,16 @@ type hastyCall struct {
 	expires time.Duration
 }
 
+// HoldOf returns how long a write or a read is tried at most. Any goroutine may call it.
+func (r *Router) HoldOf(write bool) time.Duration { return r.holdOf(write) }
+
 // timeFor returns how long a new call may be tried.
 func (r *Router) timeFor(c *Call) time.Duration {
 	hold := r.holdOf(c.Write)
-	left := min(cmp.Or(c.Within, hold), hold)
-	if c.Submitted != 0 {
-		left -= max(r.now.Mono-c.Submitted, 0)
+	if c.Deadline == 0 {
+		return hold
 	}
+	left := c.Deadline - r.now.Mono
 	if left > hold-min(holdSlack, hold/8) {
 		return hold
 	}

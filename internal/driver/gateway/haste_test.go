@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -36,9 +35,9 @@ func TestWritesAreAnsweredWithinOneHold(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				stallsUntil := time.Now().Add(3 * time.Second)
-				backend := intercepted(func(call router.Call, apply applyFunc) router.Result {
+				backend := timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
 					hold := map[bool]time.Duration{false: router.DefaultHold, true: DefaultWriteHold}[call.Write]
-					if hold = min(hold, cmp.Or(call.Within, hold)); mentions(call, "away") || tt.delay > hold {
+					if hold = timeLeft(hold); mentions(call, "away") || tt.delay > hold {
 						time.Sleep(hold)
 						return failed(router.ErrNotApplied)
 					}
@@ -84,8 +83,8 @@ func TestOpenBugATransactionThatCommitsOnSlowShardsIsNotConfirmed(t *testing.T) 
 
 func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, intercepted(func(call router.Call, _ applyFunc) router.Result {
-			time.Sleep(cmp.Or(call.Within, DefaultWriteHold))
+		dial, stop := servePipesOver(t, timed(func(_ router.Call, timeLeft leftFunc, _ applyFunc) router.Result {
+			time.Sleep(timeLeft(DefaultWriteHold))
 			return failed(router.ErrNotApplied)
 		}), Options{WriteHold: DefaultWriteHold})
 		defer time.Sleep(time.Minute)
@@ -105,8 +104,8 @@ func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
 func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const each = time.Second
-		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
-			if call.Within != 0 && call.Within < each {
+		dial, stop := servePipesOver(t, timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
+			if timeLeft(time.Hour) < each {
 				return failed(router.ErrUnknown)
 			}
 			time.Sleep(each)
@@ -127,8 +126,8 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const hold = time.Minute
 		ends := make(chan time.Time, 2)
-		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
-			ends <- time.Now().Add(cmp.Or(call.Within, hold))
+		dial, stop := servePipesOver(t, timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
+			ends <- time.Now().Add(timeLeft(hold))
 			time.Sleep(time.Second)
 			return apply()
 		}), Options{Hold: hold})

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -36,9 +35,9 @@ func TestATrainThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 		const hold = time.Minute
 		var tries atomic.Int64
 		began := time.Now()
-		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+		dial, stop := servePipesOver(t, timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
 			if mentions(call, "late") {
-				if tries.Add(1); time.Since(began)+cmp.Or(call.Within, hold) >= drainLimit-answerTime {
+				if tries.Add(1); time.Since(began)+timeLeft(hold) >= drainLimit-answerTime {
 					t.Error("it could get UNKNOWN, and be applied after that")
 				}
 			}

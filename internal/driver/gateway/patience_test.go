@@ -167,10 +167,10 @@ func TestACommandThatEndsAReadsWaitHasItsOwnHoldAndOutcome(t *testing.T) {
 	inBothOrders(t, func(t *testing.T, o Options) {
 		for _, read := range []string{"get {t}away", "mget away1 away2 away3"} {
 			inBubble(t, func(t *testing.T) {
-				dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+				dial, stop := servePipesOver(t, timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
 					if time.Sleep(300 * time.Millisecond); mentions(call, "away") {
 						return failed(router.ErrNotApplied)
-					} else if mentions(call, "lost") || call.Within < time.Second {
+					} else if mentions(call, "lost") || timeLeft(time.Hour) < time.Second {
 						return failed(router.ErrUnknown)
 					}
 					return apply()

@@ -44,7 +44,11 @@ const DefaultWriteHold = 2500 * time.Millisecond
 const acceptPause = 50 * time.Millisecond
 
 // Backend carries calls to shards. A *dispatch.Dispatcher is one.
-type Backend = conn.Backend
+type Backend interface {
+	conn.Backend
+	// Started is the zero of the clock on which calls have their deadlines. It must be past, since a connection takes zero for no time.
+	Started() time.Time
+}
 
 // Options configure a gateway.
 type Options struct {
@@ -107,7 +111,7 @@ func (o *Options) Check(addr net.Addr) error {
 type server struct {
 	Options
 	shared *conn.Shared
-	// started is a second early, since a connection takes zero for no time.
+	// started is the backend's.
 	started  time.Time
 	hangups  *hangups
 	lookout  lookout
@@ -169,7 +173,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	}
 	o.Users = o.users()
 	s := &server{
-		Options: o, started: time.Now().Add(-time.Second), hangups: watch, ports: ports, clients: map[int64]*client{},
+		Options: o, started: backend.Started(), hangups: watch, ports: ports, clients: map[int64]*client{},
 		shortage: make(chan struct{}, 1), surveys: make(chan struct{}, maxSurveys),
 	}
 	defer s.closeLookout()

@@ -91,9 +91,7 @@ func (p *pipeline) deadline(o *op, write bool) time.Duration {
 	return at
 }
 
-// within and waited return the router.Call's for a command.
-func (p *pipeline) within(o *op, write bool) time.Duration { return p.deadline(o, write) - p.now }
-
+// waited returns the router.Call's for a command.
 func (p *pipeline) waited(o *op) time.Duration {
 	if o.lone || p.waits(o) {
 		return 0

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ const noKeys = 1
 
 // job is an op's work and its outcome.
 type job struct {
-	// run must touch nothing of the connection. Within is what a write would have left of its hold.
-	run   func(call Caller, within time.Duration) ([]byte, error)
+	// run must touch nothing of the connection. Deadline is what a write would have.
+	run   func(call Caller, deadline time.Duration) ([]byte, error)
 	reply []byte
 	err   error
 }
@@ -47,11 +48,11 @@ func (c *session) aside(args command.Args, run func() ([]byte, error)) ([]byte, 
 }
 
 func (p *pipeline) startJob(o *op) {
-	l, j, within := &p.queue, o.job, p.within(o, true)
+	l, j, deadline := &p.queue, o.job, p.deadline(o, true)
 	l.sent, l.write, l.sentAt = 1, o.write, p.now
 	p.inFlight++
 	p.host.Work(func(call Caller) {
-		reply, err := j.run(call, within)
+		reply, err := j.run(call, deadline)
 		p.host.Post(func() {
 			if err != nil && p.withholds(l, err) {
 				return
@@ -74,6 +75,7 @@ func (p *pipeline) call(call router.Call) {
 		p.host.Post(func() { p.outside = slices.DeleteFunc(p.outside, func(c *router.Call) bool { return c == &call }) })
 		done(result)
 	}
+	call.Deadline = cmp.Or(call.Deadline, p.now+p.shared.holdOf(call.Write))
 	call.Ticket, p.outside = new(router.Ticket), append(p.outside, &call)
 	p.shared.Backend.Submit(call)
 }

@@ -64,7 +64,7 @@ func (p *pipeline) startBatch(n int) {
 	}
 	roams := p.sight.roaming(p.fence)
 	for i := range requests {
-		requests[i].Within, requests[i].Roams = p.within(l.ops[i], l.write), roams
+		requests[i].Deadline, requests[i].Roams = p.deadline(l.ops[i], l.write), roams
 	}
 	if p.stream == nil {
 		p.stream = p.shared.coordinator.NewStream()

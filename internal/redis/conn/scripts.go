@@ -33,9 +33,10 @@ func (s *Shared) confine(r *command.Rights, sha string, source []byte) []byte {
 }
 
 // scriptStore is for stored scripts. Storing one changes no key, so it holds up none if its outcome is unknown.
-func (s *Shared) scriptStore(caller Caller, within time.Duration) command.Keyspace {
+func (s *Shared) scriptStore(caller Caller, deadline time.Duration) command.Keyspace {
 	return s.keyspaceOver(0, func(call router.Call) router.Result {
-		if call.Within = within; call.Write {
+		call.Deadline = deadline
+		if call.Write {
 			call.Tag = noKeys
 		}
 		return caller(call)
@@ -72,8 +73,8 @@ func (c *session) routeScript(args, eval command.Args) error {
 	if source, ok := s.scripts.Get(sha); ok {
 		return route(source)
 	}
-	lookUp := func(call Caller, within time.Duration) ([]byte, error) {
-		return s.scriptStore(call, within).Script(sha)
+	lookUp := func(call Caller, deadline time.Duration) ([]byte, error) {
+		return s.scriptStore(call, deadline).Script(sha)
 	}
 	c.work(op{hash: noKeys, mayWait: c.patient || (!command.Lookup(args[0]).Has(command.Write) && !c.tx.open)}, lookUp, func(source []byte, err error) {
 		if err != nil {
@@ -94,8 +95,8 @@ func (c *session) script(args command.Args) ([]byte, error) {
 	}
 	s := c.shared
 	// Storing a script twice does no harm, so it may wait as a read does.
-	return c.answerBy(op{hash: noKeys, mayWait: true}, args, func(call Caller, within time.Duration) ([]byte, error) {
-		store := s.scriptStore(call, within)
+	return c.answerBy(op{hash: noKeys, mayWait: true}, args, func(call Caller, deadline time.Duration) ([]byte, error) {
+		store := s.scriptStore(call, deadline)
 		if sub == "load" {
 			sha, err := store.LoadScript(args[2])
 			if err == nil {

@@ -10,7 +10,7 @@ import (
 func (p *pipeline) startStrayed(l *lane) {
 	o := l.ops[0]
 	request := p.requestOf(o)
-	request.Within, request.Roams = p.within(o, o.write), p.sight.roaming(p.fence)
+	request.Deadline, request.Roams = p.deadline(o, o.write), p.sight.roaming(p.fence)
 	l.sent, l.write, l.sentAt, l.stream = 1, o.write, p.now, p.shared.coordinator.NewStream()
 	p.inFlight++
 	p.shared.calls.Add(1)

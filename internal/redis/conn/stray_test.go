@@ -86,7 +86,7 @@ func TestAStrayedScriptHasOneHoldInAll(t *testing.T) {
 		w := newWorld(t, 1, Options{})
 		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 			if wire.IsStep(call.Body) {
-				time.Sleep(call.Within)
+				time.Sleep(w.TimeLeft(call, writeHold))
 				return router.Result{Err: &router.Error{Outcome: router.ErrNotApplied}}
 			}
 			time.Sleep(2 * time.Second)

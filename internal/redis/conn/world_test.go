@@ -30,7 +30,6 @@ type world struct {
 	*commandtest.Cluster
 	t      *testing.T
 	random *rand.Rand
-	began  time.Time
 	events []event
 	shared *Shared
 	socks  []*socket
@@ -45,6 +44,8 @@ type world struct {
 	losesSteps bool
 	// prompt has calls reach their shards at once.
 	prompt bool
+	// The whole gateway stands still for so long as it hands its next calls to the router.
+	stopsInSubmit time.Duration
 
 	// arrived has what other goroutines have left for this one.
 	mu      sync.Mutex
@@ -66,7 +67,7 @@ type flight struct {
 }
 
 func newWorld(t *testing.T, seed uint64, o Options) *world {
-	w := &world{Cluster: commandtest.NewCluster(shards), t: t, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now().Add(-time.Second)}
+	w := &world{Cluster: commandtest.NewCluster(shards), t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	o.Backend, o.Session, o.WriteHold, o.SlowlogOver = w, seed, cmp.Or(o.WriteHold, writeHold), time.Hour
 	o.Memory = cmp.Or(o.Memory, budget.ForGateway(1<<30))
 	o.PatientKeys, o.GuardedKeys = append(o.PatientKeys, JobKeys), []string{"*:stalled"}
@@ -75,7 +76,7 @@ func newWorld(t *testing.T, seed uint64, o Options) *world {
 	return w
 }
 
-func (w *world) Mono() time.Duration { return time.Since(w.began) }
+func (w *world) Mono() time.Duration { return time.Since(w.Started()) }
 func (w *world) Now() cluster.Now {
 	return cluster.Now{Mono: w.Mono(), Wall: cluster.Millis(time.Now().UnixMilli())}
 }
@@ -143,14 +144,19 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 
 // Submit implements Backend.
 func (w *world) Submit(calls ...router.Call) {
+	time.Sleep(w.stopsInSubmit)
+	w.stopsInSubmit = 0
 	for _, call := range calls {
 		hold := map[bool]time.Duration{false: w.shared.Hold, true: w.shared.WriteHold}[call.Write]
 		if step := wire.DecodeStep(call.Body); w.losesSteps && step != nil && step.Kind == wire.Try && w.random.IntN(30) == 0 {
 			w.stall(w.upTo(6 * time.Second))
 		}
 		w.submitted++
-		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + min(hold, cmp.Or(call.Within, hold))}
-		if w.calls = append(w.calls, f); call.Patience != router.Exempt && w.random.Float64() < w.refusals {
+		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + w.TimeLeft(call, hold)}
+		w.calls = append(w.calls, f)
+		if f.expires <= w.Mono() {
+			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "too late"}})
+		} else if call.Patience != router.Exempt && w.random.Float64() < w.refusals {
 			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "overloaded"}})
 		} else if w.prompt {
 			w.after(0, func() { w.try(f) })

@@ -45,7 +45,7 @@ func (c *Coordinator) tell(r *run) {
 		r.done(r.results)
 		return
 	}
-	w, overdue := &withheld{run: r, until: c.mono() + r.job.within()}, false
+	w, overdue := &withheld{run: r, until: r.job.settlingDeadline()}, false
 	c.update(func() {
 		for _, it := range r.items[:len(r.results)] {
 			for d := range e.duesOf(it) {

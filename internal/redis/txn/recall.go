@@ -103,7 +103,7 @@ func (a *attempt) recall() {
 			}
 			a.unwind()
 		})
-		q.Within = a.within()
+		q.Deadline = a.settlingDeadline()
 		asks = append(asks, q)
 	}
 	a.recalls += len(asks)

@@ -30,8 +30,5 @@ func (j *job) regroup() {
 		j.stream.finish(j.run)
 		return
 	}
-	j.unless(j.obstacle(), func() {
-		j.run.overdue = true
-		j.stream.start(j.run)
-	})
+	j.unless(j.obstacle(), func() { j.stream.start(j.run) })
 }
