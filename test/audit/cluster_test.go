@@ -79,6 +79,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// stopIfFailed ends a test whose set-up has failed, since its findings would be false.
+func stopIfFailed(t *testing.T) {
+	if t.Failed() {
+		t.FailNow()
+	}
+}
+
 // spawn starts spotkv with its output in a file, and returns a way to end it.
 func spawn(t *testing.T, log string, args ...string) (pid int, end func(os.Signal)) {
 	return spawnCommand(t, log, exec.Command(binary, args...))
@@ -158,7 +165,10 @@ func newCluster(t *testing.T, flags ...string) *cluster {
 	needAudit(t)
 	c := &cluster{t: t, dir: filepath.Join(workDir(t), "cluster"), addr: nextAddr(), flags: flags}
 	c.up()
-	await(t, "a standby for every shard", time.Minute, func() bool { return c.status().Standbys == shards })
+	await(t, "a standby for every shard", time.Minute, func() bool {
+		n := c.status()
+		return n.Total > 0 && n.Standbys == n.Total
+	})
 	return c
 }
 
@@ -251,7 +261,8 @@ func (c *cluster) status() counts {
 	if !c.ask(&s, "status") {
 		return counts{}
 	}
-	if n := s.Shards; n.Total != shards || n.Healthy+n.Degraded+n.Parked+n.Unavailable != shards {
+	n, splitting := s.Shards, slices.Contains(c.flags, "--split-mb")
+	if n.Total != shards && !splitting || n.Healthy+n.Degraded+n.Parked+n.Unavailable != n.Total {
 		c.t.Errorf("status does not count each shard once: %+v", n)
 	}
 	return s.Shards
@@ -263,7 +274,7 @@ func (c *cluster) heal() {
 	time.Sleep(2 * time.Second)
 	var last counts
 	defer func() { c.t.Logf("%5.1fs %+v", c.now().Seconds(), last) }()
-	await(c.t, "healthy shards", 2*time.Minute, func() bool { last = c.status(); return last.Healthy == shards })
+	await(c.t, "healthy shards", 2*time.Minute, func() bool { last = c.status(); return last.Total > 0 && last.Healthy == last.Total })
 }
 
 // judge expects the cluster to heal by itself, and then checks the record.

@@ -28,11 +28,8 @@ func (tr *traffic) newLists(name string, n int) (lists []string) {
 		lists = append(lists, fmt.Sprint(name, ":", i))
 	}
 	each(n, func(i int) {
-		for try := 0; !once(tr.addrs[0], "SET", lists[i], initial, "NX").ok(); try++ {
-			if try == 5 {
-				tr.t.Errorf("cannot make %s", lists[i])
-				return
-			}
+		if r := patiently(tr.addrs[0], "SET", lists[i], initial, "NX"); !r.ok() {
+			tr.t.Errorf("cannot make %s: %+v", lists[i], r)
 		}
 	})
 	return lists

@@ -16,6 +16,8 @@ const (
 	hotEvery      = 4 * time.Millisecond // for each gateway
 	hotPerGateway = 400                  // requests in flight
 	focusFor      = 1500 * time.Millisecond
+	// fillStep is how many entries one command adds to a queue. All at once can cost a starved leader its lead.
+	fillStep = 1000
 )
 
 // hotKey is one key, or a few on one tag, that every gateway reads and writes.
@@ -60,6 +62,7 @@ func (tr *traffic) startHot(gateways map[string]string) *hot {
 		}
 	}
 	each(len(h.keys), func(i int) { h.fill(h.keys[i]) })
+	stopIfFailed(tr.t)
 	for _, d := range h.doors {
 		h.running.Go(func() {
 			for due := time.Now(); !h.stopped.Load(); due = due.Add(hotEvery) {
@@ -93,12 +96,15 @@ func (h *hot) fill(k *hotKey) {
 	if k.fill == nil {
 		return
 	}
-	words := k.spell(k.fill("1"), "")
-	for n := 2; n <= queueLength; n++ {
-		words = append(words, k.fill(strconv.Itoa(n))[2:]...)
-	}
-	if r := once(h.doors[0].addr, words...); !r.ok() {
-		h.tr.t.Errorf("filling the %s: %+v", k.name, r)
+	for first := 1; first <= queueLength; first += fillStep {
+		words := k.spell(k.fill(strconv.Itoa(first)), "")
+		for n := first + 1; n < first+fillStep; n++ {
+			words = append(words, k.fill(strconv.Itoa(n))[2:]...)
+		}
+		if r := patiently(h.doors[0].addr, words...); !r.ok() {
+			h.tr.t.Errorf("filling the %s: %+v", k.name, r)
+			return
+		}
 	}
 }
 

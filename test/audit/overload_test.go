@@ -153,7 +153,7 @@ func TestClientsThatNeverRead(t *testing.T) {
 	c := startCluster(t, "--memory-mb", fmt.Sprint(nodeMB))
 	const keys = 4
 	for i := range keys {
-		if r := once(c.addr, "SET", fmt.Sprint("big", i), strings.Repeat("v", 1<<20)); !r.ok() {
+		if r := patiently(c.addr, "SET", fmt.Sprint("big", i), strings.Repeat("v", 1<<20)); !r.ok() {
 			t.Fatalf("SET: %+v", r)
 		}
 	}

@@ -160,7 +160,7 @@ func TestLongPipelines(t *testing.T) {
 	lists := len(left)
 	each(lists, func(int) {
 		name := <-left
-		r := once(c.addr, "GET", name)
+		r := patiently(c.addr, "GET", name)
 		before, ok := strings.CutSuffix(r.text, "later;")
 		if !ok {
 			t.Errorf("a closed connection's write landed late: %s has %d bytes, and ends in %q", name, len(r.text), r.text[max(len(r.text)-60, 0):])

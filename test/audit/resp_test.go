@@ -45,13 +45,16 @@ type conn struct {
 	broken bool
 }
 
-func dial(addr string) (*conn, error) {
+// dial opens an impatient connection, since a lone read would otherwise wait, and show no refusal.
+func dial(addr string) (*conn, error) { return dialAs("impatient", addr) }
+
+func dialAs(name, addr string) (*conn, error) {
 	c, err := net.DialTimeout("tcp", addr, 5*time.Second)
 	if err != nil {
 		return nil, err
 	}
 	named := &conn{Conn: c, in: bufio.NewReader(c)}
-	named.pipeline(cmd("CLIENT", "SETNAME", "impatient")) // or a lone read would wait, and show no refusal
+	named.pipeline(cmd("CLIENT", "SETNAME", name))
 	return named, nil
 }
 
@@ -111,6 +114,19 @@ func (c *conn) read() reply {
 		return reply{}
 	}
 	return r
+}
+
+// patiently sends one command that sets a test up, or reads its result. The gateway waits for as long as a busy
+// box needs, and applies the command once. So any error is a failure, and the command is never sent again.
+func patiently(addr string, words ...string) reply {
+	c, err := dialAs("patient", addr)
+	if err != nil {
+		return reply{text: err.Error()}
+	}
+	defer c.Close()
+	_ = c.SetDeadline(time.Now().Add(time.Minute))
+	_, _ = c.Write(encode(words))
+	return c.read()
 }
 
 // once sends one command on a connection of its own.

@@ -48,14 +48,11 @@ func startTraffic(t *testing.T, dir string, addrs ...string) *traffic {
 		for _, name := range []string{"register", "a", "b", "x", "list"} {
 			words = append(words, key(tag, name), initial)
 		}
-		r := once(addrs[0], words...)
-		for try := 0; r.is("NOTAPPLIED") && try < 5; try++ {
-			r = once(addrs[0], words...)
-		}
-		if !r.ok() {
+		if r := patiently(addrs[0], words...); !r.ok() {
 			t.Errorf("loading: %+v", r)
 		}
 	})
+	stopIfFailed(t)
 	var running sync.WaitGroup
 	var stopped atomic.Bool
 	running.Go(func() {

@@ -25,7 +25,10 @@ import (
 	"github.com/spotkv/spotkv/test/overlay"
 )
 
-var upgrade = flag.Bool("upgrade", false, "build other releases, and upgrade clusters")
+var (
+	upgrade     = flag.Bool("upgrade", false, "build other releases, and upgrade clusters")
+	compileOnly = flag.Bool("compile-only", false, "only fill Go's cache with those releases")
+)
 
 const (
 	thisTree  = "../.."
@@ -34,6 +37,17 @@ const (
 	// mixedFor is several times what the cluster's format takes to rise.
 	mixedFor = 12 * time.Second
 )
+
+// CI runs this ahead, so that the compiler does not starve the clusters that start beside the other tests.
+func TestTheReleasesCompile(t *testing.T) {
+	if !*compileOnly {
+		t.Skip("needs -compile-only")
+	}
+	f := &fleet{T: t, dir: t.TempDir()}
+	f.buildReleased(tooOld, release08)
+	f.buildReleased(older, release09)
+	f.build(newer, thisTree, "-overlay", overlay.Write(t, later))
+}
 
 func TestUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
