@@ -20,7 +20,7 @@ func TestAResultSaysHowLongItsCallWaitedForTheWindow(t *testing.T) {
 			refused = max(refused, r.Held)
 		}
 	}
-	if results[0].Held != 0 || served < DefaultHold/2 || refused < DefaultHold/2 {
+	if results[0].Held != 0 || served < DefaultHold/2 || refused != overloadWait {
 		t.Errorf("the first was held for %v, a served one for up to %v, and a refused one for up to %v", results[0].Held, served, refused)
 	}
 }
