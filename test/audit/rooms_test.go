@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -290,22 +291,23 @@ func (a *access) take(r reply) {
 	}
 }
 
-// judge stops the clients, reads every key that they wrote, and checks the record.
+// judge reads every key that the clients wrote, and checks the record. They must have stopped.
 func (p *pipelines) judge(t *testing.T) findings {
-	p.stop()
 	written := map[string]shape{}
 	var counts [unexpected + 1]int
+	problems, numbers := map[string]int{}, regexp.MustCompile(`\d[\d.]*`)
 	for _, x := range p.history {
 		counts[x.outcome]++
+		if x.problem != "" {
+			problems[numbers.ReplaceAllString(x.problem, "N")]++
+		}
 		for _, a := range x.accesses {
 			if a.item != "" && a.shape != mortal {
 				written[a.key] = a.shape
 			}
 		}
 	}
-	t.Logf("short pipelines of %s: %d commands done, %d NOTAPPLIED, %d unknown", p.name, counts[done], counts[notApplied], counts[unknown])
-	// A write whose connection was lost may land for about 3 s, and only at its own gateway does a read wait for it.
-	time.Sleep(4 * time.Second)
+	t.Logf("short pipelines of %s: %d commands done, %d NOTAPPLIED, %d unknown: %v", p.name, counts[done], counts[notApplied], counts[unknown], problems)
 	keys := slices.Collect(maps.Keys(written))
 	contents := map[string][]string{}
 	each(len(keys), func(i int) {

@@ -128,6 +128,7 @@ func TestShortPipelines(t *testing.T) {
 		rooms = slices.Concat(usualRooms, busyRooms)
 	}
 	ordered := startPipelines(t, "impatient", c.gatewayAddrs(), rooms)
+	patient := startPipelines(t, "patient", c.gatewayAddrs(), usualRooms[1:2])
 	unordered := startPipelines(t, "impatient:unordered", c.gatewayAddrs(), usualRooms[:1])
 	grow := func() { once(c.addr, "SET", "growth:"+c.unique(), filler()[:16<<10]) }
 	stopGrowing := keepDoing(t, 40*time.Millisecond, grow)
@@ -145,9 +146,12 @@ func TestShortPipelines(t *testing.T) {
 	await(t, "enough commands to judge", 2*time.Minute, func() bool { return ordered.served() >= 10_000 })
 	stopGrowing()
 	ordered.stop()
+	patient.stop()
 	unordered.stop()
 	c.judge()
-	found := ordered.judge(t)
+	// A write whose connection was lost may land for about 3 s, and only at its own gateway does a read wait for it.
+	time.Sleep(4 * time.Second)
+	found := slices.Concat(ordered.judge(t), patient.judge(t))
 	for _, finding := range found[:min(len(found), 10)] {
 		t.Errorf("one of %d findings: %.20000s", len(found), finding)
 	}
