@@ -47,6 +47,24 @@ func (g groupView) Attest(bucket wire.Bucket) (wire.Attestation, bool) {
 	}, true
 }
 
+// noteApplied advances the count in the node's frames. So a frame with the new count leaves only after the replica has come this far.
+func (r *Replica) noteApplied() {
+	header := &r.host.Out.Header
+	header.Applied++
+	r.history.Note(r.Applied(), header.Applied)
+}
+
+func (g groupView) Since(bucket wire.Bucket) uint64 {
+	r, s := g.r, g.r.summary()
+	if int(bucket) >= len(s.Written) || s.Written[bucket] > r.Applied() {
+		return 0
+	}
+	if r.history.CountAt(s.Written[bucket]) == 0 { // its rows came from the disk or from a snapshot
+		r.noteApplied()
+	}
+	return r.history.CountAt(s.Written[bucket])
+}
+
 // LearnCommit is of use since the leader may not say so for a while.
 func (g groupView) LearnCommit(p wire.Position) bool {
 	r := g.r

@@ -82,6 +82,7 @@ func (t *pollTask) look(call *eval.Call) bool {
 		s.front.reply(&t.request, t.reply)
 		return false
 	}
+	t.reply.Since = s.group.Since(t.Poll.Bucket)
 	if t.Poll.Want != wire.WantAttestation {
 		t.reply.Index, t.reply.Attestation.Leads = s.group.Applied(), s.leader != nil && s.leader.tip != nil
 		t.logTime = s.ledger.Time
@@ -100,11 +101,21 @@ func (t *pollTask) fail()   { t.shard.giveUp(&t.request) }
 func (t *pollTask) cancel() { t.fail() }
 
 func (t *pollTask) finish(call *eval.Call) {
-	inBucket := func(key []byte) bool { return reads.BucketOf(key) == t.Poll.Bucket }
-	if call.Unfinished || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime ||
-		(t.Poll.Bucket != 0 && !call.Tx.ReadWithin(cluster.RowPrefixLen, inBucket)) {
+	if call.Unfinished || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime || !keptTo(t.Poll.Bucket, call) {
 		t.reply = wire.Reply{Status: wire.LeaderOnly, Term: t.reply.Term}
+	}
+	if dependsOnTime(call) {
+		t.reply.Since = 0
 	}
 	t.reply.Attestation.Unexpired = call.Unexpired
 	t.shard.front.reply(&t.request, t.reply)
 }
+
+// keptTo reports whether a read has used only the rows of a bucket.
+func keptTo(bucket wire.Bucket, call *eval.Call) bool {
+	inBucket := func(key []byte) bool { return reads.BucketOf(key) == bucket }
+	return bucket == 0 || call.Tx.ReadWithin(cluster.RowPrefixLen, inBucket)
+}
+
+// dependsOnTime reports whether the same rows may have given a read another reply a moment earlier.
+func dependsOnTime(call *eval.Call) bool { return call.Expired != 0 || call.ToldTime }
