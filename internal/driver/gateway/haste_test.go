@@ -11,7 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/script"
 )
 
-// incrAlone and a key make a script. Up to three of those go one after another, and not as one transaction.
+// incrAlone and a key make a script. Up to four of those go one after another, and not as one transaction.
 const incrAlone = "eval return(redis.call('incr',KEYS[1])) 1 "
 
 // go-redis sends its commands again after 3 s.
@@ -117,8 +117,8 @@ func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
 		time.Sleep(time.Second)
 		p.send(slices.Repeat([]string{"set k " + strings.Repeat("v", 1000)}, 3*runOps)...)
 		p.expect(slices.Repeat([]string{"+OK"}, 3*runOps)...)
-		p.send(numbered(3, "incr k%d")...)
-		p.expect("1", "1", "1")
+		p.send(numbered(trainLen, "incr k%d")...)
+		p.expect(slices.Repeat([]string{"1"}, trainLen)...)
 	})
 }
 

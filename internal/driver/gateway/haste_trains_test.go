@@ -10,6 +10,9 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 )
 
+// trainLen is a number of writes on different tags that is too many for rounds.
+const trainLen = 8
+
 // go-redis sends its commands again after 3 s.
 func TestATrainOnSlowShardsIsAnsweredBeforeItsClientResends(t *testing.T) {
 	for _, each := range []time.Duration{1000 * time.Millisecond, 1200 * time.Millisecond} {
@@ -21,10 +24,28 @@ func TestATrainOnSlowShardsIsAnsweredBeforeItsClientResends(t *testing.T) {
 			time.Sleep(time.Second)
 			for _, count := range []string{"1", "2"} { // the second finds the connection slow already
 				began := time.Now()
-				p.send(numbered(3, "incr k%d")...)
-				if p.expect(slices.Repeat([]string{count}, 3)...); time.Since(began) >= 3*time.Second {
+				p.send(numbered(trainLen, "incr k%d")...)
+				if p.expect(slices.Repeat([]string{count}, trainLen)...); time.Since(began) >= 3*time.Second {
 					t.Errorf("with stalls of %v, pipeline %s took %v", each, count, time.Since(began))
 				}
+			}
+		})
+	}
+}
+
+// A short pipeline takes a round for each write. Those that no longer fit its hold fail, and are not left to be sent again.
+func TestRoundsOnSlowShardsAreAnsweredBeforeTheirClientResends(t *testing.T) {
+	for each, last := range map[time.Duration]string{800 * time.Millisecond: "1", 1200 * time.Millisecond: "-NOTAPPLIED"} {
+		inBubble(t, func(t *testing.T) {
+			dial, stop := servePipesOver(t, taking(each), Options{WriteHold: DefaultWriteHold})
+			defer stop()
+			p := dial()
+			time.Sleep(time.Second)
+			began := time.Now()
+			p.send(numbered(3, "incr k%d")...)
+			p.expect("1", "1", last)
+			if time.Since(began) >= 3*time.Second {
+				t.Errorf("with stalls of %v, it took %v", each, time.Since(began))
 			}
 		})
 	}

@@ -60,7 +60,7 @@ func (c *counting) sendOnce(g *gateway, counts ...check.Count) {
 	g.process.post(func() { c.run(g.coordinator.NewStream(), batch, func() {}) })
 }
 
-// A pipeline reads many counters and adds to two. One of its reads or tries is held back, and so are its recalls, while the shards may settle it.
+// A pipeline reads many counters and adds to four, which makes it a train. One of its reads or tries is held back, and so are its recalls, while the shards may settle it.
 // Another connection meanwhile reads what it has added to, and adds to what it has read.
 func TestATrainThatItsShardsSettleKeepsItsOrder(t *testing.T) {
 	onManyShards(t, 20, func(_ *testing.T, w *world) {
@@ -68,7 +68,7 @@ func TestATrainThatItsShardsSettleKeepsItsOrder(t *testing.T) {
 			w.tell(func(s *stage) {
 				s.rest()
 				c := &counting{world: w, prefix: fmt.Sprint("settled", round, ":")}
-				keys, shards := c.countersApart(14)
+				keys, shards := c.countersApart(16)
 				var counts []check.Count
 				for i, key := range keys {
 					counts = append(counts, check.Count{Key: key, Adds: i >= 12})

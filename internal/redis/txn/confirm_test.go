@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,9 +45,12 @@ func TestAPartThatCannotBeAppliedIsUnknownAndTheRestIsConfirmed(t *testing.T) {
 				}
 				return false, nil
 			}
-			got := w.pipeline(one("set", k[0], "1"), one("set", k[1], "1"))
-			if !errors.Is(got[away].Err, router.ErrUnknown) || got[1-away].Err != nil {
-				t.Errorf("with part %d away: %v", away, got)
+			// It is too long for rounds, and so is a train.
+			got := w.pipeline(slices.Repeat([]Request{one("set", k[0], "1"), one("set", k[1], "1")}, mostRounds)...)
+			for pair := range slices.Chunk(got, 2) {
+				if !errors.Is(pair[away].Err, router.ErrUnknown) || pair[1-away].Err != nil {
+					t.Errorf("with part %d away: %v", away, got)
+				}
 			}
 		})
 	}

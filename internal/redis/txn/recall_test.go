@@ -52,12 +52,16 @@ func TestAFailedStepOfATrainLeavesAllOrNothing(t *testing.T) {
 	}
 }
 
-// readsAndAWrite returns a pipeline that reads all keys but the last, and then counts in that.
-func readsAndAWrite(keys []string) (requests []Request) {
-	for _, key := range keys[:len(keys)-1] {
-		requests = append(requests, one("get", key))
+// readsAndWrites returns a pipeline that is too long for rounds. It reads most keys, and then counts in the last few.
+func readsAndWrites(keys []string) (requests []Request) {
+	for i, key := range keys {
+		if i < len(keys)-mostRounds {
+			requests = append(requests, one("get", key))
+		} else {
+			requests = append(requests, one("incr", key))
+		}
 	}
-	return append(requests, one("incr", keys[len(keys)-1]))
+	return requests
 }
 
 // changeATrainsRead has its first key change by its check, while the gateway stands still for some time.
@@ -73,7 +77,7 @@ func changeATrainsRead(t *testing.T, pause time.Duration) (*world, []string, []R
 		}
 		return false, nil
 	}
-	return w, k, w.pipeline(readsAndAWrite(k)...)
+	return w, k, w.pipeline(readsAndWrites(k)...)
 }
 
 func TestOpenBugAPauseOfItsGatewayFailsAPipelinesRead(t *testing.T) {

@@ -1,0 +1,139 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// inRounds has every call take a millisecond, and fails the test at any step of a transaction. A read's value is old unless isNew says otherwise.
+func (w *world) inRounds(isNew func(router.Call) bool) {
+	inner := w.cluster.Intercept
+	w.cluster.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+		if wire.IsStep(call.Body) {
+			w.Error("a short pipeline took a lock")
+		}
+		time.Sleep(time.Millisecond)
+		result := inner(call, apply)
+		result.Old = call.WantsOld && !isNew(call)
+		return result
+	}
+}
+
+// shaped returns a GET for each r and an INCR for each w, on one key after another.
+func shaped(shape string, keys []string) (requests []Request) {
+	for i, kind := range shape {
+		requests = append(requests, one(map[rune]string{'r': "get", 'w': "incr"}[kind], keys[i]))
+	}
+	return requests
+}
+
+func TestAShortPipelineTakesARoundForEachWriteAndEachRunOfReads(t *testing.T) {
+	for shape, rounds := range map[string]time.Duration{"rrrr": 1, "rrrw": 2, "wrrr": 2, "rwrr": 3, "ww": 2, "wwww": 4, "rwrw": 4, "rrrrrrwrrrrrr": 3} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 64)
+			w.inRounds(func(router.Call) bool { return false })
+			began, done := time.Now(), make(chan []Result)
+			w.NewStream().Run(shaped(shape, w.keysApart(len(shape))), func(results []Result) { done <- results })
+			results := <-done
+			if took := time.Since(began); len(results) != len(shape) || took != rounds*time.Millisecond || w.calls.Load() != int64(len(shape)) {
+				t.Errorf("%s had %d results after %v and %d calls", shape, len(results), took, w.calls.Load())
+			}
+		})
+	}
+}
+
+func TestReadsBehindANewValueAreMadeAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 64)
+		k := w.keysApart(3)
+		// The last read comes before another client's writes, and the one ahead of it comes after them.
+		var written atomic.Bool
+		w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
+			if !call.Write && call.Tag == cluster.Hash([]byte(k[1])) && !written.Swap(true) {
+				time.Sleep(time.Millisecond)
+				w.pipeline(one("set", k[2], "new"), one("set", k[1], "new"))
+			}
+			return false, nil
+		}
+		w.inRounds(func(call router.Call) bool { return call.Tag == cluster.Hash([]byte(k[1])) })
+		got := w.pipeline(shaped("rrr", k)...)
+		if replies := fmt.Sprintf("%s%s%s", got[0].Reply, got[1].Reply, got[2].Reply); replies != "$-1\r\n$3\r\nnew\r\n$3\r\nnew\r\n" {
+			t.Errorf("got %q", replies)
+		}
+	})
+}
+
+func TestReadsOfKeysThatAlwaysChangeTakeARoundEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 64)
+		w.inRounds(func(router.Call) bool { return true })
+		began := time.Now()
+		w.pipeline(shaped("rrrr", w.keysApart(4))...)
+		if took := time.Since(began); took != 4*time.Millisecond {
+			t.Errorf("they took %v", took)
+		}
+	})
+}
+
+func TestRoundsEndAtTheFirstFailure(t *testing.T) {
+	for _, shape := range []string{"www", "rrw", "wrw", "rrr"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 64)
+			k := w.keysApart(3)
+			w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
+				if call.Tag == cluster.Hash([]byte(k[1])) {
+					return false, errRefused
+				}
+				return false, nil
+			}
+			w.inRounds(func(router.Call) bool { return false })
+			done := make(chan []Result)
+			w.NewStream().Run(shaped(shape, k), func(results []Result) { done <- results })
+			got := <-done
+			if len(got) != 2 || got[0].Err != nil || !errors.Is(got[1].Err, router.ErrNotApplied) {
+				t.Errorf("%s got %v", shape, got)
+			}
+			w.want(one("exists", k[2]), "0")
+		})
+	}
+}
+
+func TestNoRoundBeginsAfterItsCallerHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 64)
+		k := w.keysApart(3)
+		w.inRounds(func(router.Call) bool { return false })
+		s, done := w.NewStream(), make(chan []Result)
+		s.Run(shaped("www", k), func(results []Result) { done <- results })
+		s.GiveUp()
+		if got := <-done; len(got) != 1 {
+			t.Errorf("got %v", got)
+		}
+		w.want(one("exists", k[1]), "0")
+	})
+}
+
+func TestAReplyThatIsTooLargeForARoundIsReadAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 64)
+		k := w.keysApart(3)
+		w.inRounds(func(router.Call) bool { return false })
+		large := strings.Repeat("v", 2*command.PrefixReplyBytes)
+		w.pipeline(one("set", k[0], large), one("set", k[1], large), one("set", k[2], "small"))
+		for i, result := range w.pipeline(one("get", k[0]), one("strlen", k[0]), one("get", k[1]), one("get", k[2])) {
+			if want := []string{large, fmt.Sprint(len(large)), large, "small"}[i]; !strings.HasSuffix(string(result.Reply), want+"\r\n") {
+				t.Errorf("read %d got %.20q, %v", i, result.Reply, result.Err)
+			}
+		}
+	})
+}

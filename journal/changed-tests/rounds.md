@@ -1,0 +1,13 @@
+# Tests that changed when short pipelines left the trains
+
+A pipeline of up to four rounds [is no longer a train](../rounds.md). These tests of trains used such pipelines, so each got a longer one, with the same assertions.
+
+| Test | Was | Is |
+|---|---|---|
+| `TestAPartThatCannotBeAppliedIsUnknownAndTheRestIsConfirmed` | Two writes | The same two, four times over. Each pair is checked |
+| `TestATrainWhoseReadHasChangedAppliesOnce`, `TestOpenBugAPauseOfItsGatewayFailsAPipelinesRead` | 15 reads and a write | 12 reads and four writes |
+| `TestATrainThatItsShardsSettleKeepsItsOrder` | 12 reads and two writes | 12 reads and four writes |
+| `TestAPipelineOfSlowCommandsIsServedWhole`, `TestATrainOnSlowShardsIsAnsweredBeforeItsClientResends` | Three writes | Eight writes |
+
+**The last row hides a loss.** If every call takes 1 to 1.2 s, three writes on different shards fitted the hold of 2.5 s as a train's two rounds. In rounds the third fails.
+That is the price of holding no lock. `TestRoundsOnSlowShardsAreAnsweredBeforeTheirClientResends` shows it, and that the answer still comes before a library would send the pipeline again.
