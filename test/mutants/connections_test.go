@@ -7,14 +7,14 @@ var connectionMutants = []struct {
 	name, prints string
 	edit         edit
 }{
-	{"a close that gives no write up", "landed after a later one", edit{"redis/conn/pipeline.go", "l.sent > 0 && (l.write || p.over)", "l.sent > 0 && p.over"}},
+	{"a close that gives no write up", "landed after a later one", edit{"redis/conn/executor.go", "case b.oneTag:\n\t\t\tb.stream.GiveUp()", "case b.oneTag:"}},
 	{"a backlog that hides no close", "landed after a later one", edit{"redis/conn/blind.go", "!p.sight.blind.Load() && !p.hungUp", "false"}},
-	{"a command that passes fences", "landed after a later one", edit{"redis/conn/fences.go", "!s.fences.any.Load()", "true"}},
+	{"a command that passes fences", "landed after a later one", edit{"redis/conn/fences.go", "o.lastFence == 0\n", "true\n"}},
 	{"a probe that awaits no sign", "landed after a later one", edit{"redis/conn/probe.go", "case b.hasSign(p, t):", "case true:"}},
 	{"a first write that always goes unseen", "landed after a later one", edit{"redis/conn/probe.go", "case b.firstMayGo:", "case true:"}},
 	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
-	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !l.ops[0].mayRepeat(err)", "|| true"}},
+	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !o.mayRepeat(err)", "|| true"}},
 	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.mayWait = !o.write", "o.mayWait = true"}},
 	{"a seat that is never left", "left after the end", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
 }
@@ -33,6 +33,7 @@ func TestWorkerMutants(t *testing.T) {
 	t.Parallel()
 	const inOrder, workers, mixed = "^TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder$", "^TestSimulation$/workers", "^TestSimulation$/mixed"
 	const beforePause = "^TestAWriteThatWasReadJustBeforeAPauseDoesNotLandAfterIt$"
+	const beforeDispatch = "^TestAWriteDoesNotLandAfterAPauseJustBeforeItIsDispatched$"
 	const longStall, swept = "^TestAWriteInDoubtOutlastsALongStall$", "^TestAWriteWhoseTokenWasSweptIsNotRepeated$"
 	for name, m := range map[string]struct {
 		test, prints string
@@ -44,13 +45,16 @@ func TestWorkerMutants(t *testing.T) {
 		"a read that travels as a write without a token": {"^TestARepeatedReadSeesNoWriteBehindIt$", "at format 8",
 			edit{"redis/conn/workers.go", "return p.shared.insure(o, args)", "o.insured = true; return args"}},
 		"an ordinary write that is repeated beside a patient one": {mixed, "landed twice",
-			edit{"redis/conn/workers.go", "case behindFailure && i > lastApplied:", "case behindFailure && lastApplied > -2:"}},
+			edit{"redis/conn/results.go", "behindFailure && i > lastApplied:", "behindFailure && lastApplied > -2:"}},
 		"patience that outlasts its command": {mixed, "outlasted its hold",
 			edit{"redis/conn/workers.go", "(c.wishes.patient ||", "(c.patient || c.wishes.patient ||"}},
-		"a pause behind a read that goes unseen": {beforePause, "it has landed", edit{"redis/conn/input.go", "|| p.now-in.lentAt >", "|| a.At-in.lentAt >"}},
-		"a pause within a turn that goes unseen": {beforePause, "it has landed", edit{"redis/conn/pauses.go", "p.now-began <= p.shared.WriteHold", "began <= p.now"}},
-		"a resend that is taken for a new write": {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
-		"an expired token that does not count":   {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored", ""}},
+		"a pause behind a read that goes unseen":       {beforePause, "it has landed", edit{"redis/conn/input.go", "|| p.now-in.lentAt >", "|| a.At-in.lentAt >"}},
+		"a pause within a turn that goes unseen":       {beforePause, "it has landed", edit{"redis/conn/pauses.go", "p.now-began > p.shared.WriteHold", "began > p.now"}},
+		"a call that has no deadline":                  {beforeDispatch, "has landed", edit{"redis/txn/onetag.go", "Deadline: first.Deadline, ", ""}},
+		"a transaction whose hold begins when it runs": {beforeDispatch, "has landed", edit{"redis/txn/stream.go", "cmp.Or(requests[0].Deadline, ", "cmp.Or(0, "}},
+		"a pause between turns that goes unseen":       {beforeDispatch, "has landed", edit{"redis/conn/pauses.go", "gap > p.shared.WriteHold+watchEvery", "false"}},
+		"a resend that is taken for a new write":       {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
+		"an expired token that does not count":         {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored", ""}},
 		"a horizon that leaps over an outage": {longStall, "UNKNOWN",
 			edit{"redis/command/horizon.go", "z.movedAt.Add(-HiddenTokenLife)", "x.Now.Add(-HiddenTokenLife)"}},
 		"a half that inherits no horizon":                {swept, "before splits got", edit{"redis/command/upkeep.go", ", horizonName)", ")"}},
@@ -66,7 +70,7 @@ func TestWorkerMutants(t *testing.T) {
 
 func TestPausedGatewayMutant(t *testing.T) {
 	t.Parallel()
-	catcher{"redis/conn", "^TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway$", "before the pause: true"}.catch(t, edit{"redis/conn/pauses.go", "now-p.now > longestSilence", "false"})
+	catcher{"redis/conn", "^TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway$", "before the pause: true"}.catch(t, edit{"redis/conn/pauses.go", "gap > longestSilence", "false"})
 }
 
 func TestLostCloseMutants(t *testing.T) {
@@ -89,14 +93,18 @@ func TestRoamingMutant(t *testing.T) {
 
 func TestStrayedScriptMutants(t *testing.T) {
 	t.Parallel()
-	for name, m := range map[string]struct{ prints, passedOver string }{
-		"one that runs again after UNKNOWN": {"a reply is untrue", "o.strayed && !refused"},
-		"one that is never refused":         {"outlasted its hold", "o.strayed && refused"},
+	for name, m := range map[string]struct {
+		prints string
+		edit   edit
+	}{
+		"one that runs again after UNKNOWN": {"a reply is untrue", edit{"redis/conn/results.go", "case !result.Ran():",
+			`case !result.Ran(), errors.Is(result.Err, router.ErrUnknown) && bytes.Contains(o.body, []byte("redis.call")):`}},
+		"one that is never refused": {"outlasted its hold", edit{"redis/conn/results.go", "case !result.Ran():",
+			`case !result.Ran(), errors.Is(result.Err, router.ErrNotApplied) && bytes.Contains(o.body, []byte("redis.call")):`}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			catcher{"redis/conn", "^TestSimulation$/varied", m.prints}.catch(t,
-				edit{"redis/conn/lane.go", "\t\tif o.write {\n", "\t\tif " + m.passedOver + " {\n\t\t} else if o.write {\n"})
+			catcher{"redis/conn", "^TestSimulation$/varied", m.prints}.catch(t, m.edit)
 		})
 	}
 }

@@ -104,7 +104,7 @@ func TestAWaitForAFenceIsPartOfAWritesHold(t *testing.T) {
 func TestAPipelineOfSlowCommandsIsServedWhole(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const each = time.Second
-		dial, stop := servePipesOver(t, timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
+		dial, stop := servePipesOver(t, timed(func(_ router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
 			if timeLeft(time.Hour) < each {
 				return failed(router.ErrUnknown)
 			}
@@ -126,7 +126,7 @@ func TestAWriteThatStartsInAStoppingGatewayEndsBeforeIt(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const hold = time.Minute
 		ends := make(chan time.Time, 2)
-		dial, stop := servePipesOver(t, timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
+		dial, stop := servePipesOver(t, timed(func(_ router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
 			ends <- time.Now().Add(timeLeft(hold))
 			time.Sleep(time.Second)
 			return apply()

@@ -144,22 +144,17 @@ func (p *pipeline) spreadBans() {
 	if !p.bans.spreading {
 		return
 	}
-	failed, lanes := map[uint64]bool{}, map[*lane]bool{}
+	failed := map[uint64]bool{}
 	for o := range p.ops.Iter() {
 		tags := append([]uint64{o.hash}, o.others...)
 		// A refusal can wait its turn for longer than its ban lasts. To refuse behind it then would begin the ban anew.
 		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.bans.covers(tag) })
-		if behind && o.write && !o.recorded && !o.answered() && !slices.Contains(o.lane.ops[:o.lane.sent], o) {
+		if behind && o.write && !o.recorded && o.isQueued() {
 			p.refuse(o, errBehind)
-			lanes[o.lane] = true
 		}
 		for _, tag := range tags {
 			failed[tag] = failed[tag] || o.failed
 		}
-	}
-	for l := range lanes {
-		l.ops = slices.DeleteFunc(l.ops, (*op).answered)
-		p.schedule(l)
 	}
 	p.bans.spreading = false
 }

@@ -37,8 +37,6 @@ type sight struct {
 	checked time.Duration
 	// keep is how many bytes at the end of the output are for later probes.
 	keep int
-	// next is how many of the queue's commands nextOps last returned.
-	next int
 }
 
 func (t Traffic) patience() time.Duration { return 2*t.RoundTrip + probeSlack }
@@ -59,8 +57,8 @@ func (p *pipeline) recheck() {
 
 func (p *pipeline) goBlind() {
 	if !p.sight.blind.Load() && !p.hungUp {
-		if p.inFlight > 0 { // a write that rests in its vigil counts as sent, but no call's end would lift its fence
-			p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
+		for _, b := range p.running {
+			p.fenceOps(b.ops)
 		}
 		p.sight.unseenSince = cmp.Or(p.sight.unseenSince, p.now)
 		p.sight.blind.Store(true)
@@ -98,47 +96,37 @@ func (p *pipeline) checkCalm() {
 	p.send()
 }
 
-// mustWait reports whether calls may not start yet. A fence is lifted only once no call is in flight,
-// so that none starts beside it. A probe counts as one.
-func (p *pipeline) mustWait() bool {
+// mayStart is the one question about hidden closes: may the next batches start? If they write, and the connection is blind, it fences
+// them and starts a probe instead, which starts them. A fence is lifted only once nothing is under way, so that no batch starts beside it.
+func (p *pipeline) mayStart() bool {
 	switch {
 	case p.hungUp:
-		return false
-	case p.fence != nil || p.probe.stage != idle:
 		return true
+	case p.fence != nil || p.probe.stage != idle:
+		return false
 	case !p.sight.blind.Load():
 		p.sight.unseenSince = 0
-		return false
-	case p.inFlight > 0:
 		return true
+	case len(p.running) > 0 || p.ops.Len() == 0:
+		return false
 	}
-	if p.fenceOps(p.nextOps); p.fence == nil {
-		return false // they only read
+	var next []*op
+	p.eachBatch(func(ops []*op) { next = append(next, ops...) })
+	if len(next) == 0 || next[0] != p.ops.Front() {
+		return false // no reply could follow, so probes would follow each other without end
+	}
+	p.fenceOps(next)
+	if p.fence == nil {
+		return true // they only read
 	}
 	p.probe.start(p)
-	return true
-}
-
-// nextOps returns the commands of a lane that may be in its next call. Fencing all of a queue that goes
-// one by one would make every other connection wait, when many are blind.
-func (p *pipeline) nextOps(l *lane) []*op {
-	if l != &p.queue {
-		return l.ops
-	}
-	n := len(l.ops)
-	if n > 0 && l.ops[0].queues() && p.batchLen() == 0 {
-		for n = 1; n < len(l.ops) && l.ops[n].sharesTag(l.ops[0]); {
-			n++
-		}
-	}
-	p.sight.next = n
-	return l.ops[:n]
+	return false
 }
 
 // windowFull reports whether enough commands have been added for now. A blind connection adds
 // a second window behind the calls in flight, for the next probe to fence, and none during that probe.
 func (p *pipeline) windowFull() bool {
-	if p.sight.blind.Load() && p.inFlight > 0 {
+	if p.sight.blind.Load() && p.busy() {
 		return p.probe.stage != idle || p.ops.Len() >= 2*window
 	}
 	return p.ops.Len() >= window

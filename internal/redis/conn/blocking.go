@@ -176,10 +176,13 @@ func (b *blocker) send(args command.Args, ifNil func()) {
 		return isNil(reply)
 	}, ifNil)
 	// A call on one tag gets to its leader before the line's next watch or try. Any other may not, until it is answered.
-	if b.pipe.send(); o.others == nil && b.pipe.inFlight > 0 {
-		b.shared.lines.Leave(&b.seat)
-	} else if b.pipe.batched {
+	b.pipe.send()
+	switch {
+	case len(b.pipe.running) == 0:
+	case o.spans():
 		b.shared.lines.Queued(&b.seat)
+	default:
+		b.shared.lines.Leave(&b.seat)
 	}
 }
 

@@ -8,8 +8,8 @@
 //	state := c.Flush() // when to come back, and what to do meanwhile
 //
 // Input (input.go) is cut into commands, which a session (handle.go) answers itself or turns into ops. A
-// pipeline (pipeline.go) sends those in order (order.go, lane.go) and in time (deadline.go), and lines up their
-// replies. No write follows one that failed (bans.go), or its client's close (blind.go). A lone read waits (patience.go),
+// pipeline (pipeline.go) keeps those in one queue. Its executor (executor.go) runs them in batches, in order and in time
+// (deadline.go), and takes in the results (results.go). No write follows one that failed (bans.go), or its client's close (blind.go). A lone read waits (patience.go),
 // and so does a patient command (workers.go).
 package conn
 
@@ -108,9 +108,10 @@ func (c *Conn) Close() {
 
 // Advance begins a turn.
 func (c *Conn) Advance() {
-	now := c.pipe.shared.Mono()
-	c.pipe.retries.notePause(now)
-	c.pipe.now = now
+	c.pipe.beginTurn()
+	if c.pipe.fenceWait.waiting {
+		c.session.refuseOutlasted()
+	}
 	if c.pipe.retries.watching() { // a close must be seen before a late reply is written, or its resend would run: see resends.go
 		c.pipe.recheck()
 	}

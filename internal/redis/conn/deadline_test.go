@@ -11,7 +11,7 @@ import (
 func TestAWriteDoesNotLandAfterAPauseJustBeforeItIsDispatched(t *testing.T) {
 	const pause = 20 * time.Second
 	for _, commands := range [][]string{
-		{"set k 1"}, {"set rq:k 1"}, {"mset k 1 a 1 b 1 c 1"},
+		{"set k 1"}, {"set rq:k 1"}, {"mset k 1 a 1 b 1 c 1"}, {"incr k", "incr a", "incr b", "incr c"},
 		{"eval return(redis.call('set',KEYS[1],1)) 4 k a b c"},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -3,29 +3,32 @@ package conn
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // anyTag is the tag of a write that may change any key, as in router.Call.
 const anyTag = 0
 
-// fence stands for a connection's writes in flight or about to be, when its client has gone or may have. Other connections'
-// commands on their tags wait for them to end. Unlike a write that is given up, they are still retried.
+// briefFence outlasts the fence of a large pipeline that has only just come. An ordered batch is not cut in two for such a wait.
+const briefFence = 5 * probeSlack
+
+// fence stands for a connection's writes in flight or about to be, when its client has gone or may have. The commands on their tags that
+// other connections read meanwhile wait for them to end. Unlike a write that is given up, they are still retried.
 type fence struct {
 	// number is from one, in the order in which they were raised.
-	number  uint64
-	tags    []uint64
-	waiters []*waiter
+	number uint64
+	owner  *pipeline
+	// onlyWrites is set if it stands for a subscription that is being made at an exchange. Reads pass that.
+	onlyWrites bool
+	tags       []uint64
+	waiters    []*pipeline
+	lifted     atomic.Bool
 }
 
-// waiter is a command that waits for so many fences.
-type waiter struct {
-	fences atomic.Int64
-	wake   func()
-}
-
-// fences finds the fences on a tag. It is safe for concurrent use.
+// fences is a gateway's table of fences. It is safe for concurrent use.
 type fences struct {
-	any    atomic.Bool
+	// latest is the number of the last fence that was raised, or zero if none stands.
+	latest atomic.Uint64
 	mu     sync.Mutex
 	raised uint64
 	byTag  map[uint64]map[*fence]struct{}
@@ -43,16 +46,17 @@ func (fs *fences) raise(f *fence, tags []uint64) {
 		}
 		fs.byTag[tag][f] = struct{}{}
 	}
-	if f.tags = append(f.tags, tags...); f.number == 0 {
+	f.tags = append(f.tags, tags...)
+	if f.number == 0 {
 		fs.raised++
 		f.number = fs.raised
 	}
-	fs.any.Store(true)
+	fs.latest.Store(fs.raised)
 }
 
-// raiseOn raises a fence of its own on one tag.
-func (fs *fences) raiseOn(tag uint64) (lift func()) {
-	f := new(fence)
+// holdWrites raises a fence that holds up only the writes on one tag.
+func (fs *fences) holdWrites(tag uint64) (lift func()) {
+	f := &fence{onlyWrites: true}
 	fs.raise(f, []uint64{tag})
 	return func() { fs.lift(f) }
 }
@@ -61,86 +65,92 @@ func (fs *fences) lift(f *fence) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for _, tag := range f.tags {
-		if delete(fs.byTag[tag], f); len(fs.byTag[tag]) == 0 {
+		delete(fs.byTag[tag], f)
+		if len(fs.byTag[tag]) == 0 {
 			delete(fs.byTag, tag)
 		}
 	}
-	fs.any.Store(len(fs.byTag) > 0)
-	for _, w := range f.waiters {
-		if w.fences.Add(-1) == 0 {
-			w.wake()
+	if len(fs.byTag) == 0 {
+		fs.latest.Store(0)
+	}
+	f.lifted.Store(true)
+	for _, p := range f.waiters {
+		if !p.fenceWait.woken.Swap(true) {
+			p.host.Wake()
 		}
 	}
+	f.waiters = nil
 }
 
-// await has a command on some tags wait for the fences on those, but for one.
-func (fs *fences) await(w *waiter, first uint64, others []uint64, except *fence) {
+// fenceQuery asks for the fences that hold up one command.
+type fenceQuery struct {
+	asker *pipeline
+	write bool
+	// upTo is the number of the last that was raised before the command was read.
+	upTo uint64
+}
+
+// latestOn returns the last that was raised of such fences on a tag, and of one that was found before. The caller must hold the lock.
+func (fs *fences) latestOn(tag uint64, q fenceQuery, found *fence) *fence {
+	for f := range fs.byTag[tag] {
+		holdsUp := f.number <= q.upTo && f.owner != q.asker && (q.write || !f.onlyWrites)
+		if holdsUp && (found == nil || f.number > found.number) {
+			found = f
+		}
+	}
+	return found
+}
+
+// holdsUp reports whether a tag has such a fence.
+func (fs *fences) holdsUp(tag uint64, q fenceQuery) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	add := func(tag uint64) {
-		for f := range fs.byTag[tag] {
-			if f != except && (len(f.waiters) == 0 || f.waiters[len(f.waiters)-1] != w) {
-				f.waiters = append(f.waiters, w)
-				w.fences.Add(1)
-			}
-		}
+	return fs.latestOn(tag, q, fs.latestOn(anyTag, q, nil)) != nil
+}
+
+// await returns a fence that holds up a command on some tags, or nil. The asker is woken when that fence is lifted.
+func (fs *fences) await(first uint64, others []uint64, q fenceQuery) *fence {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f := fs.latestOn(first, q, fs.latestOn(anyTag, q, nil))
+	for _, tag := range others {
+		f = fs.latestOn(tag, q, f)
 	}
 	if first == anyTag {
 		for tag := range fs.byTag {
-			add(tag)
+			f = fs.latestOn(tag, q, f)
 		}
 	}
-	add(anyTag)
-	add(first)
-	for _, tag := range others {
-		add(tag)
+	if f != nil && (len(f.waiters) == 0 || f.waiters[len(f.waiters)-1] != q.asker) {
+		f.waiters = append(f.waiters, q.asker)
 	}
+	return f
 }
 
-// standing returns a way to ask whether a tag is still behind any of the fences so far, but for one. It is nil if there are none.
-func (fs *fences) standing(except *fence) func(tag uint64) bool {
-	if !fs.any.Load() {
-		return nil
-	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	last := fs.raised
-	return func(tag uint64) bool {
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		for _, on := range [...]uint64{tag, anyTag} {
-			for f := range fs.byTag[on] {
-				if f != except && f.number <= last {
-					return true
-				}
-			}
-		}
-		return false
-	}
-}
-
-// fenceOps fences the writes among some commands of each lane, until no call of the connection is in flight.
-func (p *pipeline) fenceOps(of func(*lane) []*op) {
+// fenceOps adds the writes among some commands to the connection's fence. That stands until the connection has nothing under way.
+func (p *pipeline) fenceOps(ops []*op) {
 	var tags []uint64
-	for l := range p.allLanes {
-		for _, o := range of(l) {
-			if tags = append(tags, o.roamed...); o.write {
-				tags = append(append(tags, o.hash), o.others...)
-			}
+	for _, o := range ops {
+		tags = append(tags, o.roamed...)
+		if o.write {
+			tags = append(append(tags, o.hash), o.others...)
 		}
 	}
 	if len(tags) == 0 {
 		return
 	}
 	if p.fence == nil {
-		p.fence = new(fence)
+		p.fence = &fence{owner: p}
 	}
 	p.shared.fences.raise(p.fence, tags)
+	for _, o := range ops {
+		o.ownFence = p.fence
+	}
 }
 
-// noteEnd takes in that a call or a batch has ended.
+// noteEnd takes in that a batch or a probe has ended.
 func (p *pipeline) noteEnd() {
-	if p.inFlight--; p.inFlight == 0 {
+	if !p.busy() {
 		p.liftFence()
 	}
 }
@@ -152,33 +162,99 @@ func (p *pipeline) liftFence() {
 	}
 }
 
-// fencesOnUndeclared is fencesOn for the tags that a command's scripts come to. It returns a txn.Request.Fenced.
-func (o *op) fencesOnUndeclared(p *pipeline) func(tag uint64) bool {
-	writes, joins := p.shared.fences.standing(p.fence), p.shared.joins.standing(nil)
-	if joins == nil || !o.write {
-		return writes
-	}
-	return func(tag uint64) bool { return joins(tag) || (writes != nil && writes(tag)) }
+// fencing is an op's part in all this.
+type fencing struct {
+	// lastFence is fences.latest when it was read. It is pastFences once none of those is left on the tags that it names.
+	lastFence  uint64
+	pastFences bool
+	// awaited is the fence that it was last found behind, or nil.
+	awaited *fence
+	// ownFence is the last fence of its own connection that stood for it, or nil.
+	ownFence *fence
 }
 
-// fencesOn is for a new command on some tags. If other connections have fenced writes on those, it returns a way to ask whether they have ended.
-// A write also waits for the subscriptions that are being made there.
-func (p *pipeline) fencesOn(o *op) (lifted func() bool) {
-	s, first, others := p.shared, o.hash, o.others
-	s.uses.note(first, p.id, p.now, p.sight.unseenSince) // a fence that this misses is raised later, and its connection then finds the use
-	for _, tag := range others {
+// fenceWait is a connection's wait for other connections' fences.
+type fenceWait struct {
+	// waiting means that a command which could otherwise start is behind one.
+	waiting bool
+	// woken means that one has been lifted. Any goroutine may set it.
+	woken atomic.Bool
+	// until is when to look again in any case, or zero.
+	until time.Duration
+}
+
+// noteFences is for a command that has just been read.
+func (p *pipeline) noteFences(o *op) {
+	s := p.shared
+	s.uses.note(o.hash, p.id, p.now, p.sight.unseenSince) // a fence that this misses is raised later, and its connection then finds the use
+	for _, tag := range o.others {
 		s.uses.note(tag, p.id, p.now, p.sight.unseenSince)
 	}
-	behindJoins := o.write && s.joins.any.Load()
-	if !s.fences.any.Load() && !behindJoins {
+	o.lastFence = s.fences.latest.Load()
+	o.pastFences = o.lastFence == 0
+}
+
+// passesFences reports whether the fences that stood on a command's tags when it was read have been lifted.
+func (p *pipeline) passesFences(o *op) bool {
+	if o.pastFences {
+		return true
+	}
+	waited := o.awaited != nil
+	if !waited || o.awaited.lifted.Load() {
+		o.awaited = p.shared.fences.await(o.hash, o.others, fenceQuery{p, o.write, o.lastFence})
+	}
+	if o.awaited != nil {
+		p.fenceWait.waiting = true
+		if p.mayNotOutwaitFence(o) {
+			p.fenceWait.until = o.deadline
+		}
+		return false
+	}
+	if waited && p.now-o.queued >= stallTime {
+		p.haste.stall = p.now
+	}
+	o.pastFences = true
+	return true
+}
+
+// mayNotOutwaitFence reports whether a command is a lone write. A fence can outlast its hold, and it must be answered before its client sends it again.
+func (p *pipeline) mayNotOutwaitFence(o *op) bool {
+	return o.write && !o.mayWait && p.company == 1 && o == p.ops.Front() && !p.in.pending()
+}
+
+// awaitsBriefly reports whether the commands before one that is behind a fence should wait with it.
+func (p *pipeline) awaitsBriefly(o *op) bool {
+	until := o.queued + briefFence
+	if o.awaited == nil || p.now >= until {
+		return false
+	}
+	p.fenceWait.until = until
+	return true
+}
+
+// reviewFenceWait goes on with the queue once a fence has been lifted, or has been awaited for long enough.
+func (p *pipeline) reviewFenceWait() {
+	w := &p.fenceWait
+	if !w.woken.Load() && p.now < orNever(w.until) {
+		return
+	}
+	w.woken.Store(false)
+	w.until = 0
+	if p.ops.Len() > 0 {
+		first := p.ops.Front()
+		if first.isQueued() && p.now >= first.deadline && p.mayNotOutwaitFence(first) && !p.passesFences(first) {
+			w.until = 0
+			p.refuse(first, errFenced)
+		}
+	}
+	p.send()
+}
+
+// fencesOnUndeclared returns a command's txn.Request.Fenced, for the tags that its scripts come to.
+func (p *pipeline) fencesOnUndeclared(o *op) func(tag uint64) bool {
+	if o.lastFence == 0 {
 		return nil
 	}
-	w := &waiter{wake: p.host.Wake}
-	if behindJoins {
-		s.joins.await(w, first, others, nil)
-	}
-	if s.fences.await(w, first, others, p.fence); w.fences.Load() == 0 {
-		return nil
-	}
-	return func() bool { return w.fences.Load() == 0 }
+	q := fenceQuery{p, o.write, o.lastFence}
+	return func(tag uint64) bool { return p.shared.fences.holdsUp(tag, q) }
 }

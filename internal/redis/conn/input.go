@@ -237,10 +237,7 @@ func (c *Conn) handleBuffered() {
 	var handled int64
 	for in.stalled = false; !s.quitting || s.then != nil; {
 		if c.blocked() {
-			if p.now >= s.sendAt {
-				s.sendAt = 0
-				p.send()
-			}
+			p.send()
 			if c.blocked() {
 				in.stalled = s.then != nil || in.pending()
 				break
@@ -303,7 +300,7 @@ func (c *Conn) inputWake() time.Duration {
 	case !c.blocked():
 		return p.now
 	}
-	return min(orNever(in.jamCheck), orNever(s.pausedUntil), orNever(s.sendAt))
+	return min(orNever(in.jamCheck), orNever(s.pausedUntil))
 }
 
 func orNever(at time.Duration) time.Duration {

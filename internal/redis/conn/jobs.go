@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 // A command that takes many calls, or waits for something else, is a job. That runs outside the connection's turns, once the
@@ -33,12 +34,7 @@ func (c *session) work(o op, run func(Caller, time.Duration) ([]byte, error), th
 
 // answerBy is for a handler whose reply a job works out.
 func (c *session) answerBy(o op, args command.Args, run func(Caller, time.Duration) ([]byte, error)) ([]byte, error) {
-	c.work(o, run, func(reply []byte, err error) {
-		if err != nil && !o.write && o.mayWait {
-			err = readFailure(err)
-		}
-		c.conclude(args, reply, err)
-	})
+	c.work(o, run, func(reply []byte, err error) { c.conclude(args, reply, err) })
 	return nil, nil
 }
 
@@ -47,20 +43,17 @@ func (c *session) aside(args command.Args, run func() ([]byte, error)) ([]byte, 
 	return c.answerBy(op{hash: noKeys}, args, func(Caller, time.Duration) ([]byte, error) { return run() })
 }
 
-func (p *pipeline) startJob(o *op) {
-	l, j, deadline := &p.queue, o.job, p.deadline(o, true)
-	l.sent, l.write, l.sentAt = 1, o.write, p.now
-	p.inFlight++
+// startJob runs a batch whose one command is a job.
+func (p *pipeline) startJob(b *batch, deadline time.Duration) {
+	j := b.ops[0].job
 	p.host.Work(func(call Caller) {
 		reply, err := j.run(call, deadline)
-		p.host.Post(func() {
-			if err != nil && p.withholds(l, err) {
-				return
-			}
-			j.reply, j.err, o.closes = reply, err, err != nil && p.retries.closesFor(o)
-			p.answer(o, []byte{})
-			p.endCall(l)
-		})
+		if err != nil {
+			b.done([]txn.Result{{Err: err}})
+			return
+		}
+		j.reply = reply
+		b.done([]txn.Result{{Reply: []byte{}}})
 	})
 }
 

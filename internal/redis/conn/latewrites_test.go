@@ -71,12 +71,13 @@ func TestAReadOfAllKeysWaitsForWritesThatWereGivenUp(t *testing.T) {
 				}
 				return apply()
 			}
-			s, lift := w.dial(), w.shared.fences.raiseOn(cluster.Hash([]byte("k")))
+			s, f := w.dial(), new(fence)
+			w.shared.fences.raise(f, []uint64{cluster.Hash([]byte("k"))})
 			s.send(read)
 			if w.run(time.Second); len(s.replies) > 0 {
 				t.Errorf("%q passes a connection's fence", read)
 			}
-			lift()
+			w.shared.fences.lift(f)
 			if w.run(time.Second); len(s.replies) != 1 || s.replies[0].Err() != nil {
 				t.Errorf("%q got %s", read, s.replies)
 			}

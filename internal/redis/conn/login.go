@@ -132,6 +132,17 @@ func (c *session) waitsWithoutRight() bool {
 	return c.revoked() || c.pipe.ops.Index(func(o *op) bool { return o.forbidden }) >= 0
 }
 
+// refuseOutlasted is for a connection that waits for a fence. It refuses the queued commands that have lost their right meanwhile.
+func (c *session) refuseOutlasted() {
+	p, revoked := c.pipe, c.revoked()
+	for o := range p.ops.Iter() {
+		if o.isQueued() && (revoked || o.forbidden) && !p.waits(o) {
+			p.refuse(o, errOutlasted)
+			p.fenceWait.woken.Store(true)
+		}
+	}
+}
+
 // awaitWithRight puts off an op of the command in hand, which revoked does not see. It is refused if it loses its right meanwhile.
 func (c *session) awaitWithRight(o *op, ready func() bool, then func()) {
 	earlier := c.login.user

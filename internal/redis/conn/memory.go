@@ -72,9 +72,11 @@ func (s *Shared) finishes(bytes int) bool {
 
 // slim lets go of what a deep pipeline has left behind in a lean connection.
 func (p *pipeline) slim() {
-	if p.lean && p.ops.Len() == 0 && len(p.lanes) == 0 && p.deepest > leanOps {
-		p.lanes, p.ready, p.calls, p.spareOps, p.spareLanes, p.deepest = map[uint64]*lane{}, nil, nil, nil, nil, 0
-		p.queue.ops, p.queue.scheduled = nil, false
+	if p.lean && p.ops.Len() == 0 && p.deepest > leanOps {
+		p.tags = tagIndex{}
+		p.running, p.picked = nil, nil
+		p.spareOps, p.spareBatches = nil, nil
+		p.calls, p.deepest = nil, 0
 	}
 }
 

@@ -21,7 +21,6 @@ const leastRest, mostRest = 20 * time.Millisecond, time.Second
 type vigil struct {
 	failure  error
 	failedAt time.Duration
-	lane     *lane
 	// seat is nil unless it waits for a sign that its shard serves. Ping is the call that asks for one.
 	seat *seat
 	ping router.Ticket
@@ -55,25 +54,32 @@ func (p *pipeline) timeToWait() time.Duration {
 // waits reports whether an op is the read that has a vigil.
 func (p *pipeline) waits(o *op) bool { return p.vigil != nil && o == p.ops.Front() }
 
-// withholds takes in that a lane's call, batch or job has failed, and reports whether that concerns only a read's vigil.
-func (p *pipeline) withholds(l *lane, err error) bool {
-	if p.waits(l.ops[0]) && p.vigil.cut {
+// awaitsTry reports whether a command that could otherwise start is between its tries, or has had its last.
+func (p *pipeline) awaitsTry(o *op) bool {
+	if p.waits(o) && (p.vigil.resting || p.timeToWait() == 0) {
+		return true
+	}
+	return o.patient && p.retries.detains(o)
+}
+
+// withholds takes in that a batch's first command has failed, and reports whether that concerns only its vigil.
+func (p *pipeline) withholds(o *op, err error) bool {
+	if p.waits(o) && p.vigil.cut && (!o.write || o.mayRepeat(err)) {
 		p.yield()
 		return true
 	}
 	// Large reads wait only in an eighth of the memory, so that they keep no other shard's large commands out.
-	if l.ops[0] != p.ops.Front() || p.timeToWait() <= leastRest || !l.ops[0].mayRepeat(err) || (p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/8) {
+	if o != p.ops.Front() || p.timeToWait() <= leastRest || !o.mayRepeat(err) || (p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/8) {
 		return false
 	}
-	l.sent, p.vigil = 1, &vigil{failure: err, failedAt: p.now, lane: l, resting: true}
-	if stalls := l.ops[0].stalls; stalls != nil {
-		stalls()
+	p.vigil = &vigil{failure: err, failedAt: p.now, resting: true}
+	if o.stalls != nil {
+		o.stalls()
 	}
 	// A call that was never sent needs no line, since another reaches no node until there is room.
 	if cause, ok := errors.AsType[*router.Error](err); ok && cause.Blame == router.OnShard {
 		p.vigil.seat = p.shared.room.enter(cause.Shard, p.host.Wake)
 	}
-	p.noteEnd()
 	return true
 }
 
@@ -105,22 +111,18 @@ func (p *pipeline) pingShard() {
 	}})
 }
 
-// yield ends a try, and gives the read the failure that was withheld. The commands behind it have not waited, so they go on.
-func (p *pipeline) yield() {
-	l := p.vigil.lane
-	p.refuse(l.ops[0], readFailure(p.vigil.failure))
-	p.endCall(l)
-}
+// yield gives the read the failure that was withheld. The commands behind it have not waited, so they go on.
+func (p *pipeline) yield() { p.refuse(p.ops.Front(), readFailure(p.vigil.failure)) }
 
 // keepVigil begins the next try of a read that waits, or has it get its failure.
 func (p *pipeline) keepVigil() {
 	v := p.vigil
-	l, over := v.lane, p.timeToWait() == 0
-	if l.ops[0].patient {
+	o, over := p.ops.Front(), p.timeToWait() == 0
+	if o.patient {
 		p.retries.sound()
 	}
 	if v.resting && v.tryAt == 0 {
-		switch rest := min(max((p.now-l.ops[0].came)/8, leastRest), mostRest); {
+		switch rest := min(max((p.now-o.came)/8, leastRest), mostRest); {
 		case v.seat == nil || v.seat.call.Load() == calledAfterFailure:
 			v.tryAt = p.now + rest
 		case v.seat.call.Load() == calledAfterSuccess:
@@ -128,26 +130,20 @@ func (p *pipeline) keepVigil() {
 		}
 	}
 	switch {
-	case over && (v.resting || l.sent == 0):
-		l.sent = 1
-		p.inFlight++
+	case over && o.batch == nil:
 		p.yield()
-	case l.sent > 1 && !l.ops[0].patient: // it shares a call, and its fate
-		p.endVigil()
+		p.spreadBans()
+		p.send()
 	case over && !v.cut:
 		v.cut = true
-		p.giveUpCalls(true)
-		if p.shared.Backend.GiveUp(&l.ticket); p.batched {
-			p.stream.GiveUp()
-		}
+		p.giveUp()
 	case !v.resting || p.now < orNever(v.tryAt):
 	case v.seat != nil:
 		p.pingShard()
-	case l.ops[0].patient && (p.retries.distrusts(l.ops[0]) || p.host.Traffic().Unheard > heardWithin):
+	case o.patient && (p.retries.distrusts(o) || p.host.Traffic().Unheard > heardWithin):
 		v.tryAt = p.now + heardWithin/5
 	default:
-		v.resting, l.sent = false, 0
-		p.schedule(l)
+		v.resting = false
 		p.send()
 	}
 }

@@ -1,9 +1,6 @@
 package conn
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A gateway that stands still sounds no client, and its machine may lose a close. Afterwards a client that waits looks like one that has
 // gone on elsewhere. Ordinary writes are then refused. Patient writes wait, and their client is sounded, until its kernel would have sent the close again.
@@ -56,28 +53,40 @@ func (p *pipeline) noteStale(age time.Duration) {
 	p.retries.pause.note(p.now-age, p.now)
 }
 
-// readClock brings the turn's time up to date. If the gateway has stood still within the turn, the writes that it has yet to send are stale.
+// readClock brings the turn's time up to date. If the gateway has stood still within the turn, the input so far is stale.
 func (p *pipeline) readClock() {
 	began := p.now
 	p.now = p.shared.Mono()
-	if p.now-began <= p.shared.WriteHold {
-		return
+	if p.now-began > p.shared.WriteHold {
+		p.noteStale(p.now - began)
+		p.refuseStale()
 	}
-	p.noteStale(p.now - began)
-	for l := range p.allLanes {
-		for _, o := range l.ops[l.sent:] {
-			if o.write && !o.patient {
-				p.refuse(o, errStale)
-			}
-		}
-		l.ops = slices.DeleteFunc(l.ops, (*op).answered)
-	}
-	p.advance()
 }
 
-// notePause is for the start of a turn.
-func (p *retrier) notePause(now time.Duration) {
-	if now-p.now > longestSilence && p.watching() {
-		p.pause.note(p.now, now)
+// beginTurn sets the turn's time. A connection that has a command waiting has a turn every watchEvery, so a long gap shows that the gateway has stood still.
+func (p *pipeline) beginTurn() {
+	last := p.now
+	p.now = p.shared.Mono()
+	gap := p.now - last
+	if gap > longestSilence && p.retries.watching() {
+		p.retries.pause.note(last, p.now)
 	}
+	if gap > p.shared.WriteHold+watchEvery && p.ops.Len() > 0 {
+		p.refuseStale()
+	}
+}
+
+// watchWake returns when a connection needs a turn only so that beginTurn can tell a pause. A lone write in flight needs none, since it has its deadline.
+func (p *pipeline) watchWake() time.Duration {
+	if p.retries.watching() || (p.haste.writing && p.ops.Len() > 0 && (p.ops.Len() > 1 || len(p.running) == 0)) {
+		return p.now + watchEvery
+	}
+	return Never
+}
+
+// refuseStale is for a gateway that has stood still for a hold. No ordinary write that it has read so far is sent from now on.
+func (p *pipeline) refuseStale() {
+	p.stoodStillAt = p.now
+	p.refuseLate()
+	p.advance()
 }

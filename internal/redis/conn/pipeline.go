@@ -9,7 +9,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
-	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 const (
@@ -28,12 +27,15 @@ const (
 	leastBytes = 4 << 10
 	// opBytes is what a command costs beside its body and reply.
 	opBytes = 256
-	// spareOps is how many ops and lanes a connection keeps for reuse.
+	// spareOps is how many ops and batches a connection keeps for reuse.
 	spareOps = 128
 )
 
-// op is one command.
+// op is one command. It is queued until it has a batch or a reply. A batch may leave it queued again.
 type op struct {
+	batch *batch
+	reply []byte
+
 	body  []byte // a whole request of this command alone
 	proto resp.Proto
 	// hash is the first key's tag, and others are those of a command that has several.
@@ -44,12 +46,10 @@ type op struct {
 	write   bool
 	// lone means that no command was unanswered when it came.
 	lone bool
-	// came is when it was read from the socket, and queued when its session took it.
-	came, queued time.Duration
-	// fenced means that it has waited long for fences, and so keeps to its own deadline.
-	fenced bool
-	// behindFence is its txn.Request.Fenced, for the tags that it does not name.
-	behindFence func(tag uint64) bool
+	// came is when it was read from the socket, and queued when its session took it. For its deadline, see deadline.go.
+	came, queued, deadline time.Duration
+	tagLink
+	fencing
 	// mayWait means that it may outlast its hold, if it is alone. A patient op may in any company.
 	mayWait, patient bool
 	// guarded means that it is a patient script with one of Options.GuardedKeys.
@@ -73,21 +73,14 @@ type op struct {
 	command uint16
 	// large means that the reply is too big to fetch before its turn.
 	large bool
-	// strayed means that its script has come to a tag that it has not declared, in a call that began at firstSent.
-	strayed   bool
-	firstSent time.Duration
 	// roamed are the tags for which it was held back: see roaming.go.
 	roamed []uint64
-	// echo, on a GET, is the value that the SET just before it in the same call stores.
-	echo  []byte
-	reply []byte // nil until answered
 	// replied, if not nil, gets the reply too.
 	replied *[]byte
 	// mutes, if not nil, sees the reply, and reports whether the client is not to get it.
 	mutes func(reply []byte) bool
 	// stalls, if not nil, is called when a failure of it is withheld.
 	stalls func()
-	lane   *lane
 	// refusal, on one that is being added, is its answer.
 	refusal error
 	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.
@@ -97,16 +90,20 @@ type op struct {
 
 func (o *op) bytes() int { return opBytes + len(o.body) + 8*len(o.others) + len(o.reply) }
 
-// spans reports whether it uses several tags.
-func (o *op) spans() bool { return o.others != nil || o.strayed }
+func (o *op) answered() bool { return o.reply != nil }
 
-// queues reports whether it must pass through the connection's queue.
-func (o *op) queues() bool { return o.ordered || o.spans() }
+// isQueued reports whether it has yet to be sent, or is to be sent again.
+func (o *op) isQueued() bool { return o.batch == nil && !o.answered() }
 
-func (o *op) sharesTag(other *op) bool { return o.hash == other.hash && !o.spans() }
+// spans reports whether it names several tags.
+func (o *op) spans() bool { return o.others != nil }
 
-// pipeline holds one connection's commands from when they are read until their
-// replies are written. They wait in the queue, or if they need no order, in the lane of their tag.
+// sharesTag reports whether it can be in one call with another.
+func (o *op) sharesTag(other *op) bool {
+	return o.hash == other.hash && o.proto == other.proto && !o.spans()
+}
+
+// pipeline holds one connection's commands from when they are read until their replies are written.
 type pipeline struct {
 	shared *Shared
 	host   Host
@@ -118,19 +115,20 @@ type pipeline struct {
 	at uint64
 	// answeredAt is when an op was last answered.
 	answeredAt time.Duration
+	// stoodStillAt is when the gateway was last found to have stood still for a hold, or zero.
+	stoodStillAt time.Duration
 
-	probe    probe
-	sight    sight
-	bans     bans
-	ops      deque.Deque[*op] // unanswered, or answered out of turn
-	queue    lane
-	lanes    map[uint64]*lane
-	ready    []*lane // have ops to send and none in flight
+	probe probe
+	sight sight
+	bans  bans
+	// ops is the connection's one queue. It has the commands that are unanswered, or were answered out of turn.
+	ops      deque.Deque[*op]
+	tags     tagIndex
+	running  []*batch
 	out      []byte
 	spareOut []byte
 	writing  int   // bytes that the writer has taken
 	unread   hoard // those two
-	inFlight int   // calls, batches, jobs and probes
 
 	held, reported int // bytes
 	// hungUp means that the client has closed its end, so no more writes are sent for it.
@@ -142,13 +140,13 @@ type pipeline struct {
 	failsAt time.Duration
 	// outside are the calls that a job has in flight.
 	outside []*router.Call
-	// batched means that the queue has commands at the coordinator, and giveUpAt when those are given up, or zero.
-	batched  bool
+	// giveUpAt is when the batches of a client that has closed are given up, or zero.
 	giveUpAt time.Duration
-	stream   *txn.Stream
-	fence    *fence
-	haste    haste
-	volley   volley
+	// fence is on the connection's own writes, or nil. fenceWait is its wait for others' fences.
+	fence     *fence
+	fenceWait fenceWait
+	haste     haste
+	volley    volley
 	// company counts the commands for the shards since input last found none unanswered. followed means that more input waits.
 	company  int
 	followed bool
@@ -163,15 +161,15 @@ type pipeline struct {
 	lean    bool
 	deepest int
 
-	spareOps   []*op
-	spareLanes []*lane
-	calls      []router.Call
+	spareOps     []*op
+	spareBatches []*batch
+	picked       []*op
+	calls        []router.Call
 }
 
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
-	p.shared, p.host, p.id, p.in, p.lanes = s, host, id, in, map[uint64]*lane{}
+	p.shared, p.host, p.id, p.in = s, host, id, in
 	p.bans.owners, p.retries.pipeline = &s.firstMap, p
-	p.initLane(&p.queue)
 	p.ops.SetBaseCap(spareOps)
 }
 
@@ -181,9 +179,9 @@ func (p *pipeline) tick() {
 		p.failAll()
 	}
 	if p.now >= orNever(p.giveUpAt) {
-		p.giveUpAt = 0
-		p.stream.GiveUp()
+		p.giveUp()
 	}
+	p.reviewFenceWait()
 	if p.now >= orNever(p.sight.calmAt) {
 		p.checkCalm()
 	}
@@ -197,7 +195,7 @@ func (p *pipeline) tick() {
 
 // wake returns when tick or hasOutput will next have something new.
 func (p *pipeline) wake() time.Duration {
-	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), p.vigilWake(), p.retries.wake())
+	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake())
 	if p.probe.stage != idle {
 		at = min(at, p.probe.due)
 	}
@@ -232,25 +230,6 @@ func (p *pipeline) crowded() bool {
 // backedUp reports whether large replies should wait for the client to read.
 func (p *pipeline) backedUp() bool { return p.tooMuch(len(p.out) + p.writing) }
 
-// send passes on the replies whose turn has come, and submits the ready lanes.
-func (p *pipeline) send() {
-	if p.advance(); len(p.ready) == 0 {
-		return
-	}
-	if p.recheck(); !p.mustWait() {
-		p.startCalls(false)
-	}
-}
-
-func (p *pipeline) startCalls(onlyFirst bool) {
-	if p.calls = p.takeCalls(p.calls[:0], onlyFirst); len(p.calls) > 0 {
-		p.inFlight += len(p.calls)
-		p.shared.calls.Add(int64(len(p.calls)))
-		p.shared.Backend.Submit(p.calls...)
-		clear(p.calls)
-	}
-}
-
 // settled reports whether every command so far is answered.
 func (p *pipeline) settled() bool { return p.ops.Len() == 0 && p.probe.stage == idle }
 
@@ -261,7 +240,7 @@ func (p *pipeline) add(o op) {
 	}
 	queued, fits := reuse(&p.spareOps), p.shared.finishes(len(o.body))
 	o.lone = p.ops.Len() == 0
-	p.haste.writing = o.write || (p.haste.writing && !o.lone)
+	p.setDeadline(&o)
 	*queued = o
 	p.charge(o.bytes())
 	p.ops.PushBack(queued)
@@ -273,12 +252,12 @@ func (p *pipeline) add(o op) {
 	case o.reply != nil:
 	case o.refusal != nil:
 		p.refuse(queued, o.refusal)
-	case p.refuses(queued):
-		p.refuse(queued, errLeft)
+	case p.tooLate(queued) != nil:
+		p.refuse(queued, p.tooLate(queued))
 	case !fits && o.job == nil:
 		p.refuse(queued, errOverloaded)
-	default:
-		p.enqueue(queued)
+	case o.write && o.patient:
+		p.retries.recordReads()
 	}
 }
 
@@ -286,6 +265,7 @@ func (p *pipeline) answer(o *op, reply []byte) {
 	if p.waits(o) {
 		p.endVigil()
 	}
+	p.tags.unlink(o)
 	if o.identity != 0 && !hasCode(reply, notApplied) {
 		p.volley.exposed = true
 	}
@@ -306,10 +286,7 @@ func (p *pipeline) advance() {
 	before := len(p.out)
 	for p.ops.Len() > 0 {
 		o := p.ops.Front()
-		if o.reply == nil {
-			if o.lane.sent == 0 && !o.lane.scheduled && !p.backedUp() {
-				p.schedule(o.lane) // it was waiting for its turn
-			}
+		if !o.answered() {
 			break
 		}
 		start := len(p.out)
@@ -337,6 +314,7 @@ func (p *pipeline) advance() {
 		}
 		p.charge(-o.bytes())
 		p.ops.PopFront()
+		p.tags.noteRemoval()
 		p.answeredAt = p.now
 		*o = op{}
 		keep(&p.spareOps, o)
@@ -391,29 +369,34 @@ func (p *pipeline) wrote(written []byte) {
 // end is for when every command is answered, and no more will come.
 func (p *pipeline) end() { p.ended = true }
 
-// refuses reports whether a command that was not yet sent comes too late.
-func (p *pipeline) refuses(o *op) bool { return p.left || (p.hungUp && o.write) }
+// tooLate returns why a command that is not in flight may no longer be sent, or nil.
+func (p *pipeline) tooLate(o *op) error {
+	switch {
+	case p.left || (p.hungUp && o.write):
+		return errLeft
+	case o.write && !o.patient && o.queued < p.stoodStillAt:
+		return errStale
+	}
+	return nil
+}
 
 func (p *pipeline) hangUp() {
 	if !p.hungUp {
 		p.volley.leave(p)
 	}
-	if p.batched && p.queue.write && !p.hungUp {
-		p.fenceOps(func(l *lane) []*op { return l.ops[:l.sent] })
-		p.giveUpAt = p.now + batchGrace
-		p.stream.Leave()
-	}
 	p.hungUp, p.probe.due = true, p.now
-	p.giveUpCalls(p.over)
-	for l := range p.allLanes {
-		if l.sent > 0 && (l.write || p.over) {
-			if p.shared.Backend.GiveUp(&l.ticket); l.stream != nil {
-				l.stream.GiveUp()
-			}
-		}
-		p.dropRefused(l)
-	}
+	p.abandon()
+	p.refuseLate()
 	p.send()
+}
+
+// refuseLate answers the queued commands that may no longer be sent. A command between tries gets its last failure instead: see keepVigil.
+func (p *pipeline) refuseLate() {
+	for o := range p.ops.Iter() {
+		if err := p.tooLate(o); err != nil && o.isQueued() && !p.waits(o) {
+			p.refuse(o, err)
+		}
+	}
 }
 
 func reuse[T any](spares *[]*T) *T {

@@ -44,7 +44,6 @@ type probe struct {
 }
 
 func (b *probe) start(p *pipeline) {
-	p.inFlight++
 	*b = probe{stage: awaitingDelivery, fence: p.fence, began: p.now, due: p.now + probeStep, sent: p.now}
 	// Replies that the writer has already taken may have been read, with a close just after.
 	if p.sight.keep = max(min(p.sight.keep, len(p.out)-1), 0); len(p.out) == 0 {
@@ -79,14 +78,14 @@ func (b *probe) step(p *pipeline) {
 		if !p.seekRoom() {
 			return
 		}
-	case p.fence != b.fence:
+	case p.fence != b.fence || p.ops.Len() == 0:
 	case b.hasSign(p, t):
 		p.sight.unseenSince = b.began
-		p.startCalls(false)
+		p.startBatches()
 	case b.stage == awaitingDelivery || t.Unread == 0 || p.roomAhead():
 		return
 	case b.firstMayGo:
-		p.startCalls(true)
+		p.startFirst()
 	default:
 		p.liftFence() // since a connection that has a place may wait for it
 		b.stage, b.began, b.due = awaitingRoom, p.now, p.now

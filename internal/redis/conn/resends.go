@@ -145,9 +145,8 @@ func (v *volley) leave(p *pipeline) {
 	if v.exposed && p.company > 1 && !p.caughtUp() {
 		p.shared.abandoned.add(v.opening, p.now, life)
 	}
-	for i, o := range p.queue.ops {
-		inFlight := i < p.queue.sent && p.inFlight > 0
-		if o.identity != 0 && (inFlight || o.doubt != nil) {
+	for o := range p.ops.Iter() {
+		if o.identity != 0 && !o.answered() && (o.batch != nil || o.doubt != nil) {
 			p.shared.abandoned.add(opening{digest: o.identity}, p.now, life)
 		}
 	}

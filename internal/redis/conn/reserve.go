@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -75,9 +74,9 @@ func (p *pipeline) seekRoom() bool {
 		p.probe.due = p.now + roomCheck
 		return false
 	}
-	first := p.ops.Front()
-	p.refuse(first, errOverloaded)
-	first.lane.ops = slices.DeleteFunc(first.lane.ops, (*op).answered)
-	p.spreadBans()
+	if p.ops.Len() > 0 {
+		p.refuse(p.ops.Front(), errOverloaded)
+		p.spreadBans()
+	}
 	return true
 }

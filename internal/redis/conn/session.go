@@ -9,9 +9,6 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// briefFence outlasts the fence of a large pipeline that has only just come. An ordered batch is not cut in two for such a wait.
-const briefFence = 5 * probeSlack
-
 var (
 	userLimits     = resp.Limits{Args: command.MaxArgs, Bytes: command.MaxRequestBytes}
 	pressedLimits  = resp.Limits{Args: lightBytes / 16, Bytes: lightBytes}
@@ -56,8 +53,6 @@ type session struct {
 	then        func()
 	ready       func() bool
 	pausedUntil time.Duration
-	// sendAt, unless zero, is how long the commands before it wait with it.
-	sendAt time.Duration
 }
 
 func (c *session) init(s *Shared, p *pipeline, r *resp.Reader) {
@@ -102,14 +97,15 @@ func (c *session) await(ready func() bool, then func()) { c.ready, c.then = read
 // resume goes on with a command that was put off, and reports whether there was one.
 func (c *session) resume() bool {
 	then := c.then
-	if c.then, c.ready, c.pausedUntil, c.sendAt = nil, nil, 0, 0; then != nil {
+	c.then, c.ready = nil, nil
+	c.pausedUntil = 0
+	if then != nil {
 		then()
 	}
 	return then != nil
 }
 
-// enqueue gives the pipeline an op for the shards, once the writes that other connections have fenced on its tags
-// so far have ended. A function, if given, runs when every command up to this one is answered.
+// enqueue gives the pipeline an op for the shards. A function, if given, runs when every command up to this one is answered.
 func (c *session) enqueue(o op, then func()) {
 	c.count()
 	o.came, o.queued = c.came, c.began
@@ -117,30 +113,8 @@ func (c *session) enqueue(o op, then func()) {
 	if o.mayWait && c.patient {
 		o.patient, o.ordered, o.guarded = true, true, c.guarded
 	}
-	o.behindFence = o.fencesOnUndeclared(c.pipe)
-	if lifted := c.pipe.fencesOn(&o); lifted != nil {
-		c.enqueueAfter(lifted, o, then)
-	} else {
-		c.add(o, then)
-	}
-}
-
-func (c *session) enqueueAfter(lifted func() bool, o op, then func()) {
-	began := c.pipe.now
-	if o.ordered {
-		c.sendAt = began + briefFence
-	}
-	// A fence can outlast a hold. A lone write must be answered before its client sends it again.
-	if o.write && !o.mayWait && c.pipe.company == 1 && !c.reader.Midway() {
-		c.pausedUntil = began + c.shared.WriteHold
-	}
-	c.awaitWithRight(&o, func() bool { return lifted() || c.pipe.now >= orNever(c.pausedUntil) }, func() {
-		if !lifted() {
-			o.refusal = errFenced
-		}
-		o.fenced = c.pipe.now-began >= stallTime
-		c.add(o, then)
-	})
+	c.pipe.noteFences(&o)
+	c.add(o, then)
 }
 
 func (c *session) add(o op, then func()) {

@@ -52,7 +52,6 @@ func (c *Conn) stops() bool { return c.pipe.now >= c.stopsAt() }
 // failAll gives up reads as well as writes, and lets no further call start. Their errors are still written, up to the first of a patient command.
 func (p *pipeline) failAll() {
 	p.left, p.over, p.failsAt = true, true, 0
-	if p.hangUp(); p.batched {
-		p.stream.GiveUp()
-	}
+	p.hangUp()
+	p.giveUp()
 }

@@ -3,13 +3,11 @@ package conn
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 // A patient command sees an outage as a pause. A command is patient if it names a patient key (patientkeys.go), or if its
@@ -57,19 +55,23 @@ type retrier struct {
 	pause        pause
 }
 
-// recordReads is for a new write. The patient reads between it and an unsent write get tokens too, which record their replies.
+// recordReads is for the write that has just joined the queue. The patient reads between it and an unsent write get tokens too, which record their replies.
 // They travel as writes from then on, so a pipeline that alternates reads and writes still fits in one call: see companions.
 func (p *retrier) recordReads() {
-	unsent := p.queue.ops[p.queue.sent:]
-	from := len(unsent)
-	for from > 0 && !unsent[from-1].write {
-		from--
-	}
-	if from == 0 || p.shared.Backend.Format() < cluster.Format8 {
+	if p.shared.Backend.Format() < cluster.Format8 {
 		return
 	}
-	for _, o := range unsent[from:] {
-		if !o.patient || o.job != nil || o.spans() {
+	last := p.ops.Len() - 1
+	from := last - 1
+	for from >= 0 && p.ops.At(from).batch == nil && (!p.ops.At(from).write || p.ops.At(from).answered()) {
+		from--
+	}
+	if from < 0 || p.ops.At(from).batch != nil {
+		return
+	}
+	for i := from + 1; i < last; i++ {
+		o := p.ops.At(i)
+		if !o.patient || o.answered() || o.job != nil || o.spans() {
 			continue
 		}
 		body := command.Rewrite(o.body, func(args command.Args) command.Args { return p.shared.insure(o, args) })
@@ -131,12 +133,15 @@ type doubt struct {
 	until time.Duration
 }
 
-// noteTry takes in how a try at an op has failed.
-func (p *retrier) noteTry(o *op, err error) {
+// noteTry takes in how a try at an op has ended, which began at some time.
+func (p *retrier) noteTry(o *op, err error, began time.Duration) {
+	if err == nil {
+		return
+	}
 	cause, routed := errors.AsType[*router.Error](err)
 	switch {
 	case o.insured && o.doubt == nil && errors.Is(err, router.ErrUnknown):
-		o.doubt = &doubt{failure: err, until: o.lane.sentAt + doubtfulFor}
+		o.doubt = &doubt{failure: err, until: began + doubtfulFor}
 		if o.datedToken {
 			o.doubt.until = Never
 		}
@@ -150,69 +155,18 @@ func (o *op) mayRepeat(err error) bool {
 	return mayPass(err) && (!o.write || o.insured || errors.Is(err, router.ErrNotApplied))
 }
 
-// sentPatient reports whether a lane's call or batch has a patient command.
-func (l *lane) sentPatient() bool {
-	return slices.ContainsFunc(l.ops[:l.sent], func(o *op) bool { return o.patient })
-}
-
-// takeResults ends a call or a batch that has a patient command. An op that gets no reply here stays in the queue.
-func (p *retrier) takeResults(results []txn.Result) {
-	l := &p.queue
-	lastApplied := -1 // of the writes that have applied, or may have
-	for i, r := range results {
-		if l.ops[i].write && !errors.Is(r.Err, router.ErrNotApplied) {
-			lastApplied = i
-		}
-	}
-	behindFailure := false
-	for i, r := range results {
-		o := l.ops[i]
-		p.noteTry(o, r.Err)
-		switch {
-		case behindFailure && i > lastApplied: // it has had no effect, and goes again in its turn
-		case r.Err != nil && o.patient && o.mayRepeat(r.Err):
-		case i == len(results)-1 && p.dropsToken(o, r.Reply):
-		default:
-			p.takeResult(o, r)
-		}
-		behindFailure = behindFailure || r.Err != nil
-	}
-	first, failure := l.ops[0], results[0].Err
-	switch {
-	case failure == nil:
-	case first.answered():
-		p.noteFailure(l)
-	default:
-		l.ops, l.sent = slices.DeleteFunc(l.ops, (*op).answered), 1
-		p.spreadBans()
-		if p.withholds(l, failure) {
-			return
-		}
-		p.takeResult(first, results[0])
-	}
-	p.endCall(l)
-}
-
 // watching reports whether the first command is patient. The connection then has a turn every watchEvery.
 func (p *retrier) watching() bool { return p.ops.Len() > 0 && p.ops.Front().patient && !p.hungUp }
-
-func (p *retrier) wake() time.Duration {
-	if p.watching() {
-		return p.now + watchEvery
-	}
-	return Never
-}
 
 // distrusts reports whether an op must wait for a close that a pause may have hidden.
 func (p *retrier) distrusts(o *op) bool { return o.write && !o.guarded && p.pause.hidesClose(p.now) }
 
 // detains begins a vigil in place of a try, if the queue's first command is distrusted, or its time in doubt is over. The latter ends as UNKNOWN.
-func (p *retrier) detains(l *lane) bool {
-	o := l.ops[0]
+func (p *retrier) detains(o *op) bool {
 	if !p.distrusts(o) && (o.doubt == nil || p.timeToWait() > 0) {
 		return false
 	}
-	l.sent, l.sentAt, p.vigil = 1, p.now, &vigil{failure: errStale, failedAt: p.now, lane: l, resting: true, tryAt: p.now}
+	p.vigil = &vigil{failure: errStale, failedAt: p.now, resting: true, tryAt: p.now}
 	if o.stalls != nil {
 		o.stalls()
 	}

@@ -154,13 +154,14 @@ func (w *world) Submit(calls ...router.Call) {
 		w.submitted++
 		f := &flight{Call: call, number: w.submitted, expires: w.Mono() + w.TimeLeft(call, hold)}
 		w.calls = append(w.calls, f)
-		if f.expires <= w.Mono() {
+		switch {
+		case f.expires <= w.Mono():
 			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "too late"}})
-		} else if call.Patience != router.Exempt && w.random.Float64() < w.refusals {
+		case call.Patience != router.Exempt && w.random.Float64() < w.refusals:
 			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "overloaded"}})
-		} else if w.prompt {
+		case w.prompt:
 			w.after(0, func() { w.try(f) })
-		} else {
+		default:
 			w.after(w.upTo([]time.Duration{2 * ms, 2 * ms, 2 * ms, 50 * ms}[w.random.IntN(4)]), func() { w.try(f) })
 		}
 	}

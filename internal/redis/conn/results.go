@@ -1,0 +1,106 @@
+package conn
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/txn"
+)
+
+var (
+	errReplyDropped = &router.Error{Outcome: router.ErrUnknown, Reason: "the gateway had no memory for the reply"}
+	errReadDropped  = &router.Error{Outcome: router.ErrNotApplied, Reason: string(errOverloaded[len(notApplied):])}
+)
+
+// finish takes in the results of a batch's first commands. A command that gets no reply here stays in the queue, and goes again in its turn.
+func (p *pipeline) finish(b *batch, results []txn.Result) {
+	p.retire(b)
+	first := b.ops[0]
+	if len(results) == 0 { // the first reply is large
+		if first == p.ops.Front() && p.shared.pressed() && !p.shared.finishes(lightBytes) {
+			results = []txn.Result{{Err: errReadDropped}}
+		} else {
+			first.large = true
+		}
+	}
+
+	lastApplied := lastApplied(b.ops, results)
+	var behindFailure, withheld, failed bool
+	for i, result := range results {
+		o := b.ops[i]
+		if o.isHeldBack(result.Err) {
+			break // and none behind it has had any effect
+		}
+		if p.lacksRoom(o, result.Reply) {
+			if !b.write && o != p.ops.Front() {
+				o.large = true
+				break // since the reads behind it must not take effect before it
+			}
+			result = txn.Result{Err: errReadDropped}
+		}
+		p.retries.noteTry(o, result.Err, b.began)
+		switch {
+		case !result.Ran():
+		case b.patient && behindFailure && i > lastApplied: // it has had no effect, and must not pass a command that goes again
+		case result.Err != nil && i == 0 && p.withholds(o, result.Err):
+			withheld = true
+		case result.Err != nil && i > 0 && o.patient && o.mayRepeat(result.Err):
+		case i == len(results)-1 && p.retries.dropsToken(o, result.Reply):
+		default:
+			p.takeResult(o, result)
+			failed = failed || result.Err != nil
+		}
+		behindFailure = behindFailure || result.Err != nil
+	}
+
+	if !withheld {
+		if p.waits(first) {
+			p.endVigil()
+		}
+		p.haste.note(p, b, failed)
+	}
+	if p.hungUp || b.began < p.stoodStillAt {
+		p.refuseLate()
+	}
+	p.spreadBans()
+	p.tags.offer(first)
+	p.recycle(b)
+	p.noteEnd()
+	p.send()
+}
+
+// lastApplied returns the index of the last write that has applied or may have, or else -1.
+func lastApplied(ops []*op, results []txn.Result) int {
+	for i := len(results) - 1; i >= 0; i-- {
+		if ops[i].write && results[i].Ran() && !errors.Is(results[i].Err, router.ErrNotApplied) {
+			return i
+		}
+	}
+	return -1
+}
+
+// lacksRoom reports whether there is no memory for a read's reply.
+func (p *pipeline) lacksRoom(o *op, reply []byte) bool {
+	return len(reply) > opBytes && !o.write && !p.shared.finishes(p.held+len(reply)) && p.shared.pressed()
+}
+
+// takeResult answers a command.
+func (p *pipeline) takeResult(o *op, result txn.Result) {
+	size := len(result.Reply)
+	switch {
+	case result.Err != nil && o.write:
+		p.refuse(o, result.Err)
+	case result.Err != nil:
+		p.refuse(o, readFailure(result.Err))
+	case !p.shared.pressed():
+		p.answer(o, result.Reply)
+	case size > opBytes && o.write && !p.shared.finishes(0):
+		p.refuse(o, errReplyDropped)
+	case size <= command.PrefixReplyBytes:
+		p.answer(o, bytes.Clone(result.Reply)) // or it would pin its whole frame
+	default:
+		p.answer(o, result.Reply)
+	}
+}
