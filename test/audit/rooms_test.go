@@ -32,21 +32,23 @@ type room struct {
 	// All start their pipelines on one beat, so that these overlap even at a low rate. With none they run flat out.
 	beat       time.Duration
 	writeShare float64
+	// wideShare of the commands have several keys.
+	wideShare float64
 }
 
 // The first rooms rarely make a client wait for another, and the last always do.
 var usualRooms = []room{
-	{clients: 2, keys: 2, beat: 15 * time.Millisecond, writeShare: 0.5},
-	{clients: 3, keys: 4, beat: 20 * time.Millisecond, writeShare: 0.3},
-	{clients: 5, keys: 3, beat: 20 * time.Millisecond, writeShare: 0.15},
-	{clients: 8, keys: 4, beat: 40 * time.Millisecond, writeShare: 0.5},
+	{clients: 2, keys: 2, beat: 15 * time.Millisecond, writeShare: 0.5, wideShare: 0.05},
+	{clients: 3, keys: 4, beat: 20 * time.Millisecond, writeShare: 0.3, wideShare: 0.3},
+	{clients: 5, keys: 3, beat: 20 * time.Millisecond, writeShare: 0.15, wideShare: 0.1},
+	{clients: 8, keys: 4, beat: 40 * time.Millisecond, writeShare: 0.5, wideShare: 0.05},
 }
 
 var busyRooms = []room{
 	{clients: 2, keys: 2, writeShare: 0.5},
-	{clients: 4, keys: 3, writeShare: 0.1},
-	{clients: 4, keys: 12, writeShare: 0.4},
-	{clients: 12, keys: 4, writeShare: 0.3},
+	{clients: 4, keys: 3, writeShare: 0.1, wideShare: 0.3},
+	{clients: 4, keys: 12, writeShare: 0.4, wideShare: 0.05},
+	{clients: 12, keys: 4, writeShare: 0.3, wideShare: 0.1},
 }
 
 // roomKeys are the keys that a room uses for a while.
@@ -175,7 +177,7 @@ func (p *pipelines) send(c *conn, r room, keys *roomKeys, connection, neighbour 
 	for range []int{1, 2, 2, 2, 3, 3, 3, 4, 4, 4, 4, 12}[random.IntN(12)] {
 		x := &command{connection: connection, pipeline: pipeline, gateway: c.RemoteAddr().String()}
 		width := 1
-		if random.IntN(12) == 0 {
+		if random.Float64() < r.wideShare {
 			width = 2 + random.IntN(2)
 		}
 		for range width {
