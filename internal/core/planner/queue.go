@@ -78,6 +78,12 @@ func (p *Planner) decide(s *shard) step {
 	q, old := &p.queue, s.ticket
 	q.count(old, -1) // it does not wait behind itself
 	next := p.next(s)
+	idle := next.action == 0 && next.to == nil && s.orderable() && p.now >= s.retryAt
+	if idle && s.unreached != nil {
+		// No other machine will do, so the unreached ones get another try.
+		s.unreached = nil
+		next = p.next(s)
+	}
 	p.handover.noteNeed(s, next)
 	s.ticket, s.step = p.ticketFor(s, next), next
 	q.count(s.ticket, +1)
