@@ -8,7 +8,25 @@
 
 **Fix.** A follower in the last pool keeps the log from that moment, as it would as the leader (`KeepForSpare`). None of the 12 deals fails now.
 
-**What is left.** Only the voter that stays orders a spare, and only once it leads. If the lead takes over 2.4 s to reach it, the second copy's order lapses. And a copy that is stored as a member just after it was dropped is fetched again as the spare.
-With the handover held up for 3 s, that lost the last writes in one run of eight, of up to eight fleets each. It has no test of its own.
-
 **Test.** `TestAFollowerKeepsTheLogForTheSpare`, with a planted bug.
+
+## A slow handover
+
+With the lead held up for 5 s, 18 of 60 fleets still lost the last writes. At 3 s none did. I had expected the second copy's order to lapse, but in both traces that I read the copy ended within a second of being dropped.
+Nobody had ordered a spare yet, so it was stored as a member, told of its removal, and deleted.
+
+**Fix.** The voter that stays orders the spare as soon as it sees the drop, whether it leads or not. That replaces the follower's own rule for keeping the log. A doomed leader also tells such a copy to stay. None of the 18 fleets fails now.
+
+Another deal of the delays then showed an older bug. An order that came during the 3 ms in which the copy was being stored was refused, and the sender turned to a machine that had nothing. A copy that is being stored now refuses no salvage.
+
+**Test.** `TestTheSecondCopyOutlastsASlowHandover`, with two planted bugs. The refusal showed only with `-timing 2`.
+
+## What is left
+
+If both copies end as members, before the planner has dropped either, one is deleted and fetched again as the spare. They must end within about 0.1 s of each other, or the leader must be held up meanwhile.
+`TestOpenBugASecondCopyThatEndsAsAMemberIsThrownAway` shows it in 12 deals of 12.
+
+| Option | Result |
+|---|---|
+| Turn the removed replica into the spare in place ([patch](follower-trims-the-spares-log.patch)) | It mends 4 deals of 8. In the one other that I read, the leader had ordered a third machine. It needs more special cases |
+| Never drop the second copy while only its pool stays, so that it is the spare | Not built. It would delete the hand-over from member to spare. But a leader promotes any learner in its pool's place, and a member does not give up its room as a spare does |

@@ -17,8 +17,12 @@ func SpareOf(r *Replica) (node cluster.NodeID, seeking bool) { return r.rescue.S
 func (r *Replica) KnowsDoomed(node cluster.NodeID) bool { return r.host.rescues.KnowsDoomed(node) }
 
 // Covers reports whether a replica makes a salvaged copy needless, or soon will.
+// One that is still being stored passes for now, since a refusal would turn the sender to another machine.
 func Covers(h *Host, order *wire.Fetch) bool {
 	r := h.replicas[order.Shard]
+	if r != nil && r.phase == storing {
+		return true
+	}
 	return r != nil && (!r.log.end().Before(order.End) || r.rescue.FollowsLeader(order)) && !r.Unreadable()
 }
 

@@ -39,34 +39,44 @@ type spare struct {
 func keeps(p *roster.Peer) bool { return !p.Silent() && p.Horizon() >= cluster.Someday }
 
 // Lone reports whether the replica leads a shard that is parked or bound to be, and is its only member on a machine that keeps it.
-func (s *Shard) Lone() bool {
-	if s.leader == nil || !keeps(s.node.self()) {
-		return false
+func (s *Shard) Lone() bool { return s.leader != nil && s.lastMember() == s.group.Self() }
+
+// NeedsSpare reports whether the shard is parked, or bound to be, with one member on a machine that keeps it.
+func (s *Shard) NeedsSpare() bool { return s.lastMember() != 0 }
+
+// lastMember returns that member, or zero.
+func (s *Shard) lastMember() cluster.ReplicaID {
+	n, c := s.node, s.config
+	var last *cluster.Member
+	for i := range c.Members {
+		if !keeps(n.roster.Get(c.Members[i].Node)) {
+			continue
+		}
+		if last != nil {
+			return 0
+		}
+		last = &c.Members[i]
 	}
-	n, c, self := s.node, s.config, s.group.Self()
-	if slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return m.ID != self && keeps(n.roster.Get(m.Node)) }) {
-		return false
+	parked := c.Voters(cluster.Incoming) < cluster.SavePools && !c.Joint()
+	if last == nil || (!parked && !n.onlyPoolThatStays(n.roster.Get(last.Node).Pool)) {
+		return 0
 	}
-	return (c.Voters(cluster.Incoming) < cluster.SavePools && !c.Joint()) || n.onlyOwnPoolStays()
+	return last.ID
 }
 
-// onlyOwnPoolStays reports whether all machines that stay are of this one's pool, so that none can be a second member.
-func (n *Node) onlyOwnPoolStays() bool {
-	return !slices.ContainsFunc(n.roster.Known(), func(p *roster.Peer) bool { return keeps(p) && p.Pool != n.self().Pool })
+// onlyPoolThatStays reports whether all machines that stay are of one pool, so that none can be a second member.
+func (n *Node) onlyPoolThatStays(pool cluster.PoolID) bool {
+	return !slices.ContainsFunc(n.roster.Known(), func(p *roster.Peer) bool { return keeps(p) && p.Pool != pool })
 }
 
 // OnMemberDropped takes in that the member on a node has left the configuration.
 func (s *Shard) OnMemberDropped(node cluster.NodeID) {
 	n := s.node
-	if node == n.self().ID || !keeps(n.self()) || !keeps(n.roster.Get(node)) || !n.onlyOwnPoolStays() {
+	if node == n.self().ID || !keeps(n.self()) || !keeps(n.roster.Get(node)) || !n.onlyPoolThatStays(n.self().Pool) {
 		return
 	}
 	s.spare.begun = node
-	if s.leader != nil {
-		s.OrderSpare() // before the log that was kept for it goes
-	} else {
-		s.spare.feed = spareFeed{to: node, least: s.prev()} // it is about to lead, and must have that log then
-	}
+	s.OrderSpare() // before the log that was kept for it goes, and before it is stored as a member
 }
 
 // Spare returns the node that is to have the replica's spare copy, or zero, and whether one is sought.
@@ -74,17 +84,21 @@ func (s *Shard) Spare() (node cluster.NodeID, seeking bool) {
 	return s.spare.feed.to, s.leader != nil && s.spare.seeking
 }
 
-// OrderSpare repeats the order to the best machine that has not refused. It is for each of a leader's ticks.
+// OrderSpare repeats the order to the best machine that has not refused. It is for each tick.
+// A follower only carries on a copy that was begun, since the lead may be slow to reach it.
 func (s *Shard) OrderSpare() {
 	n, v := s.node, &s.spare
-	if !s.Lone() {
+	if s.leader == nil && v.begun == 0 && v.feed.to == 0 {
+		return
+	}
+	if s.lastMember() != s.group.Self() {
 		*v = spare{}
 		return
 	}
 	if n.now < v.next {
 		return
 	}
-	if v.next == 0 || v.end.Index < s.leader.term.LastWrite() && s.config.Parked() {
+	if v.next == 0 || s.leader != nil && v.end.Index < s.leader.term.LastWrite() && s.config.Parked() {
 		v.end = s.log.End()
 	}
 	v.next = n.now + spareOrderInterval
@@ -100,7 +114,7 @@ func (s *Shard) OrderSpare() {
 		to, least = p, s.prev()
 	}
 	n.roster.Check(to.ID)
-	s.leader.turnFeedTo(to.ID, least)
+	s.turnFeedTo(to.ID, least)
 	v.seeking = false
 	n.out.Control(to.Contact(), s.orderOfCopy(v.end, wire.Urgency{Safe: spareUrgency}))
 }

@@ -26,17 +26,19 @@ type spareFeed struct {
 	resend time.Duration
 }
 
-// turnFeedTo asks a node how far its copy goes, unless that is known. It may have none yet.
-func (l *Leader) turnFeedTo(node cluster.NodeID, least uint64) {
-	f := &l.shard.spare.feed
-	if f.to == node && f.reach != 0 && f.reach >= l.shard.prev() {
+// turnFeedTo keeps the log for a node's copy. A leader also asks how far that goes, unless it knows. There may be none yet.
+func (s *Shard) turnFeedTo(node cluster.NodeID, least uint64) {
+	f := &s.spare.feed
+	if f.to == node && f.reach != 0 && f.reach >= s.prev() {
 		return
 	}
 	f.reach = 0
 	if f.to != node {
 		*f = spareFeed{to: node, least: least}
 	}
-	l.appendToSpare(l.shard.prev(), nil)
+	if s.leader != nil {
+		s.leader.appendToSpare(s.prev(), nil)
+	}
 }
 
 func (l *Leader) appendToSpare(after uint64, entries []*raftpb.Entry) {
@@ -79,11 +81,10 @@ func (s *Shard) OnSpareReply(from cluster.NodeID, m *wire.ShardMessage) {
 }
 
 // KeepForSpare returns the index after which the replica keeps the log, if it would otherwise keep it after another.
-// A follower keeps it only while its pool is the last that stays, since the lead is then on its way to it.
 func (s *Shard) KeepForSpare(keep uint64) uint64 {
 	f := &s.spare.feed
 	has := max(f.reach, f.least)
-	if f.to == 0 || has < s.prev() || (s.leader == nil && !s.node.onlyOwnPoolStays()) {
+	if f.to == 0 || has < s.prev() {
 		return keep
 	}
 	return min(keep, has)
