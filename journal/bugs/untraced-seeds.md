@@ -64,16 +64,18 @@ Each passes on that commit with only its own fix.
 
 9257112483 is the wait for half of one's own cell: all nine live nodes had lost power, and their table listed ten that were gone.
 
-## Open at `e31ddf73`
+## Traced at `e31ddf73`
 
-Of 25,990 seeds from 31400000000, ten fail. None failed a check of lost writes or wrong answers, but each run ends at its first failure. None has been traced. Release 0.9 failed 4 of 30,000.
+Of 25,990 seeds from 31400000000, ten failed. None lost a write or gave a wrong answer. The first six pass with their fixes.
 
-| Seeds | Check |
-|---|---|
-| 31400002203 | Faults within the promise cost a shard its majority |
-| 31400007665 | After a recovery, a shard has no leader |
-| 31400014246 | A key cannot be written to a healthy cluster, since its shard's clock is past the write's deadline |
-| 31400025050 | A cell was orphaned or split in two |
-| 31400022255 | A shard does not reach its home |
-| 31400008688, 31400010424 | A shard was parked needlessly |
-| 31400019108, 31400016273, 31400006858 | A large value made a machine look dead |
+| Seed | Check | Cause |
+|---|---|---|
+| 31400022255 | A shard does not reach its home | [A machine that missed one order was shunned for ever](shunned-after-one-order.md) |
+| 31400016273 | A large value made a machine look dead | The value had no part in it. [The verdict rested on a ping from before the last fault ended](verdict-on-an-old-ping.md) |
+| 31400002203 | Faults within the promise cost a majority | [The story went past the promise](../changed-tests/four-errors-of-the-judge.md): one of its two old disks was from before its replica's first admission |
+| 31400007665 | After a recovery, a shard has no leader | The judge's operator skipped a cell, on the same page |
+| 31400025050 | A cell was orphaned or split in two | The judge gave a machine 8 s to join, and not 30, on the same page |
+| 31400014246 | A key cannot be written | A write for a half that a recovery had undone rightly got `UNKNOWN`, on the same page. Its message blamed a clock, since the last attempt arrived just after the deadline |
+| 31400019108, 31400006858 | A large value made a machine look dead | Open. The planner moved leaders and members while the value was on its way, and a member's Pongs were over 150 ms late. It looks like [the second crossing](large-values-on-thin-links.md), but I did not follow the frames |
+| 31400008688 | A shard was parked needlessly | Open. Six notices came at once, on links of 6 kB/s. Within 17 ms a voter with 120 s was replaced by a standby with 120 s, and then dropped, though three others had only 30 s. The planner probably knew only that one notice. The copy that was then needed did not end in time |
+| 31400010424 | A shard was parked needlessly | Open. Every machine had a notice, and disks were 77% full. The shard had lacked a voter for 37 s. Eight seconds before a deadline it dropped a voter with a week left, probably to make room for another shard, and its own next copy came too late |

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -87,23 +88,35 @@ func (w *world) addThrough(seed *machine, count int, facts func(int) cluster.Mac
 
 const cellOrphaned = "a cell was orphaned or split in two"
 
-// awaitWholeCells requires every running machine to be in a cell, and to know all
-// the others of that cell at their present addresses.
+// awaitWholeCells requires every running machine to be in a cell, and to know all the others of that cell at
+// their present addresses. Two machines have meetTime for that, from when the later of them is seen to run.
 func (w *world) awaitWholeCells() {
-	var apart *machine
-	if !w.await(meetTime, func() bool {
+	deadlines := map[*machine]time.Duration{}
+	for whole := false; !whole; {
+		for _, m := range w.running() {
+			deadlines[m] = cmp.Or(deadlines[m], w.now+meetTime)
+		}
 		w.pass(500 * time.Millisecond)
-		for _, apart = range w.running() {
-			d, ok := ask[*wire.Description](w, apart, &wire.Describe{})
-			if !ok || d.Spec.ID == 0 || slices.ContainsFunc(w.inCell(d.Self.Cell), func(other *machine) bool {
-				return slices.Contains(d.Silent, other.id) ||
-					!slices.ContainsFunc(d.Machines, func(m cluster.Machine) bool { return m.ID == other.id && m.Addr == other.facts.Addr })
-			}) {
-				return false
+		whole = true
+		for _, m := range w.running() {
+			for _, other := range w.strangersTo(m) {
+				whole = false
+				if deadlines[m] != 0 && deadlines[other] != 0 && w.now > max(deadlines[m], deadlines[other]) {
+					fail(cellOrphaned, "%s does not hear %s", m.name, other.name)
+				}
 			}
 		}
-		return true
-	}) {
-		fail(cellOrphaned, "%s does not hear all of %v", apart.name, w.inCell(apart.node.Self().Cell))
 	}
+}
+
+// strangersTo returns the machines of its cell that a machine does not hear. One that is in no cell is a stranger to itself.
+func (w *world) strangersTo(m *machine) []*machine {
+	d, ok := ask[*wire.Description](w, m, &wire.Describe{})
+	if !ok || d.Spec.ID == 0 {
+		return []*machine{m}
+	}
+	return slices.DeleteFunc(w.inCell(d.Self.Cell), func(other *machine) bool {
+		listed := slices.ContainsFunc(d.Machines, func(known cluster.Machine) bool { return known.ID == other.id && known.Addr == other.facts.Addr })
+		return listed && !slices.Contains(d.Silent, other.id)
+	})
 }

@@ -382,6 +382,7 @@ func (w *world) readEveryGroup() {
 
 // overwriteWatched ends the markers that WATCH leaves for absent keys. They last for minutes, and no flush removes them.
 func (w *world) overwriteWatched() {
+	w.awaitUndoneSplits()
 	for _, watched := range w.cross.watched {
 		g, key := watched.group, watched.key
 		var err error

@@ -3,6 +3,7 @@ package detsim
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -126,6 +127,7 @@ func (w *world) recoverCells() {
 			w.supplyMissingPools()
 		}
 		w.verifyCopies(w.planRecovery(cell))
+		coversAll := w.grown() // as the plan is made: a cell may be added while it is carried out
 		var absent []cluster.NodeID
 		repairs := w.planRecovery(cell)
 		for _, repair := range repairs {
@@ -139,7 +141,7 @@ func (w *world) recoverCells() {
 		if len(repairs) > 0 {
 			w.rebuildAll(cell)
 		}
-		if w.grown() { // that was all of them
+		if coversAll {
 			return
 		}
 	}
@@ -251,5 +253,21 @@ func (w *world) rebuild(repair *admin.Repair) {
 	l.rebuilds = append(l.rebuilds, max(repair.Rebuild.Version, l.newest().Version))
 	if w.order(w.homes[repair.Node], &repair.Rebuild); onlyWaited && missing {
 		fail("a wait for a lost cell costs a saved write", "shard %s acknowledged %+v, and is rebuilt from %+v", shardName(shard), l.acked, *from)
+	}
+}
+
+// awaitUndoneSplits requires the gateways to forget, unasked, the splits that a recovery has undone.
+// A write that is sent for a lost half may get UNKNOWN: its gateway cannot send it for the whole without risking a repeat.
+func (w *world) awaitUndoneSplits() {
+	remembers := func(g *gateway) bool {
+		for part := range g.router.Map().Over(cluster.HashRange{Last: math.MaxUint64}) {
+			if !w.owners.Has(part.Shard) {
+				return true
+			}
+		}
+		return false
+	}
+	if !w.await(10*time.Second, func() bool { return !slices.ContainsFunc(w.gateways, remembers) }) {
+		fail("a gateway keeps a split that a recovery has undone", "")
 	}
 }
