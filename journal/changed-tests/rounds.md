@@ -11,3 +11,5 @@ A pipeline of up to four rounds [is no longer a train](../rounds.md). These test
 
 **The last row hides a loss.** If every call takes 1 to 1.2 s, three writes on different shards fitted the hold of 2.5 s as a train's two rounds. In rounds the third fails.
 That is the price of holding no lock. `TestRoundsOnSlowShardsAreAnsweredBeforeTheirClientResends` shows it, and that the answer still comes before a library would send the pipeline again.
+
+**Checked** by a model that did not write the change. Each test still plays a train, and asserts what it did. The one case that is no longer served is named above, and has its own test.
