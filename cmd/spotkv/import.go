@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -76,10 +75,6 @@ func (c *importCommand) Run(ctx context.Context) error {
 		sound = fmt.Sprintf("The %d files are undamaged", len(paths))
 	}
 	fmt.Printf("%s, with %s to import and %s to skip.\n", sound, describeKeys(file.Contents), humanize.Comma(file.Skipped))
-	for _, reason := range slices.Sorted(maps.Keys(file.Useless)) {
-		keys := file.Useless[reason]
-		fmt.Fprintf(os.Stderr, "Of no use: %s keys %s. The first are %.128q.\n", humanize.Comma(keys.Keys), reason, keys.Examples)
-	}
 	if c.VerifyOnly {
 		return nil
 	}

@@ -109,7 +109,7 @@ func TestTheClientLinksNoLuaAndNoServer(t *testing.T) {
 		t.Fatalf("go list gave %q: %v", list, err)
 	}
 	allowed := []string{
-		"base/", "core/router/", "redis/command/", "redis/geo/", "redis/keyspace/", "redis/rdb/", "redis/resp/", "redis/scripting/", "redis/txn/",
+		"base/", "core/router/", "redis/command/", "redis/geo/", "redis/hyperloglog/", "redis/keyspace/", "redis/rdb/", "redis/resp/", "redis/scripting/", "redis/txn/",
 		"driver/credentials/", "driver/dispatch/", "driver/loop/", "driver/poller/", "driver/threads/", "driver/transport/",
 	}
 	for path := range strings.FieldsSeq(string(list)) {

@@ -69,6 +69,9 @@ func TestRightsMatchValkey(t *testing.T) {
 				(spec.Keys.Movable() && (len(keys) == 0 || valkey.do(append([]string{"command", "getkeys"}, args...)...).Err() != nil)) {
 				continue
 			}
+			if spec.Name == "pfmerge" && len(args) == 2 { // Valkey then checks no key at all
+				continue
+			}
 			verdict := "OK"
 			if denial := users["u"].Check(spec, command.Words(args...)); denial != nil {
 				verdict = denial.Reason

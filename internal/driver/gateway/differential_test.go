@@ -33,6 +33,7 @@ var (
 	templates = []string{
 		"get K", "get K", "set K V", "set K V", "set K V O ?O", "setex K T V", "psetex K T V", "setnx K V", "getset K V",
 		"getdel K", "getex K ?O", "delifeq K V", "mget A A ?A", "mset A V A V", "msetnx K V K V",
+		"msetex 1 K V ?O ?O", "msetex 2 K V K V ?O", "msetex I K V K V",
 		"incr K", "decr K", "incrby K N", "decrby K N", "incrbyfloat K D", "append K V", "strlen K", "getrange K I I", "setrange K I V",
 		"hset K F V", "hset K F V F V F V", "hmset K F V F V", "hsetnx K F V", "hget K F", "hmget K F F", "hgetall K", "hkeys K", "hvals K",
 		"hdel K F ?F ?F", "hlen K", "hexists K F", "hstrlen K F", "hincrby K F N", "hincrbyfloat K F D",
@@ -385,7 +386,7 @@ func agree(name string, queued []string, got, want []byte) bool {
 
 func TestEveryDataCommandIsCompared(t *testing.T) {
 	for _, spec := range command.All() {
-		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, streamTemplates, placeTemplates, outsideTemplates, subscriberTemplates, topicTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
+		drawn := slices.ContainsFunc(slices.Concat(templates, collectionTemplates, streamTemplates, placeTemplates, bitmapTemplates, sketchTemplates, sortTemplates, outsideTemplates, subscriberTemplates, topicTemplates), func(s string) bool { return strings.Fields(s)[0] == spec.Name })
 		if !drawn && spec.Group != "connection" && spec.Group != "server" && !spec.Has(command.Wraps) { // Valkey has no ONCE
 			t.Errorf("no template draws %s", spec.Name)
 		}

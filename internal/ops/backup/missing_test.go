@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
-	"github.com/spotkv/spotkv/internal/redis/rdb/rdbtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -197,22 +195,5 @@ func TestAnOverlapHoldsNoMoreHashesThanItsLimit(t *testing.T) {
 		if held > seen.limit {
 			t.Fatalf("at %s it holds %d hashes", e.Name, held)
 		}
-	}
-}
-
-func TestKeysWithoutTheirCommandsAreNamed(t *testing.T) {
-	server := rdbtest.Start(t, rdbtest.Valkey, "")
-	server.Do("pfadd", "visitors", "a", "b")
-	server.Do("geoadd", "couriers", -0.12, 51.5, "a", 151.2, -33.9, "b")
-	server.Do("setbit", "seen", 5000, 1)
-	server.Do("zadd", "by time", 1_800_000_000_000, "a")
-	server.Do("zadd", "mixed", 1, "a", 1<<50, "b")
-	server.Do("set", "text", "HYLL is how this text starts")
-	files, err := OpenRDB(t.Context(), []string{server.Save()}, nil, testOptions)
-	must(t, err)
-	defer files.Close()
-	want := map[string]string{hyperLogLogs: "visitors", bitmaps: "seen"}
-	if !maps.EqualFunc(files.Useless, want, func(u Useless, name string) bool { return u.Keys == 1 && u.Examples[0] == name }) {
-		t.Errorf("got %v", files.Useless)
 	}
 }

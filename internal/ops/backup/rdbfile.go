@@ -33,8 +33,6 @@ type RDBFiles struct {
 	Contents
 	// Skipped counts the keys that a cluster cannot hold.
 	Skipped int64
-	// Useless has the keys that can be imported but not used, by the reason, which follows "N keys".
-	Useless map[string]Useless
 	// Incomplete is an ErrShardMissing or an ErrResharded, or nil.
 	Incomplete error
 	// Held counts all the files' keys, whether they match and fit or not. The lifetimes of the Lapsed ones had ended when the files were opened.
@@ -59,7 +57,7 @@ type rdbFile struct {
 // OpenRDB checks all of each file, and that no two have a key in common. A key that a
 // cluster cannot hold is an ErrUnsupported, unless there is a skip to tell of it.
 func OpenRDB(ctx context.Context, paths []string, skip func(error), o Options) (*RDBFiles, error) {
-	f := &RDBFiles{Useless: map[string]Useless{}, oversized: map[int64]bool{}}
+	f := &RDBFiles{oversized: map[int64]bool{}}
 	for _, path := range paths {
 		if err := f.open(path); err != nil {
 			return nil, errors.Join(err, f.Close())
@@ -175,11 +173,8 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 			}
 		}
 		at := file.start + r.Offset()
-		size, useless, problem := measure(r, key)
+		size, problem := measure(r, key)
 		if problem == "" {
-			if useless != "" {
-				f.noteUseless(useless, key)
-			}
 			if f.add(Contents{Keys: 1, Bytes: size}); f.Keys%reportKeys == 1 {
 				o.report(Progress{Pass: "verified", Offset: at, Size: f.size, Contents: f.Contents})
 			}
@@ -212,24 +207,21 @@ func (f *RDBFiles) check(ctx context.Context, skip func(error), o *Options) erro
 // fits reports whether a cluster could hold a key, going by all but its members.
 func fits(key rdb.Key) bool { return key.Type != rdb.Foreign && key.DB < command.Databases }
 
-// measure reads a key's members, and gives its uselessKind, or says why a cluster cannot hold it.
+// measure reads a key's members, and gives its size, or says why a cluster cannot hold it.
 // If the file is damaged, the reader's Next will say that.
-func measure(r *rdb.Reader, key rdb.Key) (size int64, useless, problem string) {
+func measure(r *rdb.Reader, key rdb.Key) (size int64, problem string) {
 	switch {
 	case key.Type == rdb.Foreign:
-		return 0, "", fmt.Sprintf("it is %s, which spotkv lacks", key.What)
+		return 0, fmt.Sprintf("it is %s, which spotkv lacks", key.What)
 	case !fits(key):
-		return 0, "", fmt.Sprintf("spotkv has databases 0 to %d", command.Databases-1)
+		return 0, fmt.Sprintf("spotkv has databases 0 to %d", command.Databases-1)
 	case len(key.Name) > command.MaxKeyBytes:
-		return 0, "", fmt.Sprintf("its name exceeds the limit of %d bytes", command.MaxKeyBytes)
+		return 0, fmt.Sprintf("its name exceeds the limit of %d bytes", command.MaxKeyBytes)
 	}
 	var gauge command.Gauge
 	var refusal resp.Error
 	size = int64(len(key.Name))
 	err := r.Members(func(m rdb.Member) error {
-		if gauge.Members == 0 {
-			useless = uselessKind(key.Type, m)
-		}
 		if size += int64(len(m.Name) + len(m.Value)); refusal == "" {
 			refusal, _ = errors.AsType[resp.Error](gauge.Add(key.Type, m))
 		}
@@ -237,9 +229,9 @@ func measure(r *rdb.Reader, key rdb.Key) (size int64, useless, problem string) {
 	})
 	switch {
 	case errors.Is(err, rdb.ErrTooLong):
-		return 0, "", fmt.Sprintf("a value in it exceeds the limit of %d bytes", command.MaxValueBytes)
+		return 0, fmt.Sprintf("a value in it exceeds the limit of %d bytes", command.MaxValueBytes)
 	case refusal != "":
-		return 0, "", string(refusal[len("ERR "):])
+		return 0, string(refusal[len("ERR "):])
 	}
-	return size, useless, ""
+	return size, ""
 }

@@ -46,8 +46,8 @@ func (r *replayer) across(ctx context.Context, name string, args, keys command.A
 			}
 		}
 		give = func() error { return r.copyKey(ctx, from, to) }
-	case "georadius", "georadiusbymember":
-	case "sunionstore", "sinterstore", "sdiffstore", "zunionstore", "zinterstore", "zdiffstore", "zrangestore", "geosearchstore":
+	case "georadius", "georadiusbymember", "sort":
+	case "sunionstore", "sinterstore", "sdiffstore", "zunionstore", "zinterstore", "zdiffstore", "zrangestore", "geosearchstore", "bitop", "pfmerge":
 		to.name = string(keys[0])
 	default:
 		return unsupported(args, command.ErrCrossSlot)

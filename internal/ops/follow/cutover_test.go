@@ -252,6 +252,18 @@ func TestAReplicaThatCannotBeFencedStopsACutOver(t *testing.T) {
 	source.want("set cart 2", "OK")
 }
 
+// A master keeps a cached count in a HyperLogLog, and passes on the PFCOUNT that stores it.
+func TestBitmapsAndCountsAreFollowedThoughTheirBytesDiffer(t *testing.T) {
+	b, _, source := followedServer(t)
+	source.do("pfadd mon a b c", "pfcount mon", "pfadd tue c d", "pfmerge week mon tue", "pfcount week", "setbit seen 9 1", "bitfield hits incrby u16 #2 7",
+		"bitop or both seen hits", "rpush l 3 1 2", "sort l store sorted", "msetex 2 m1 a m2 b nx ex 1000")
+	must(t, b.cutOver(named(source), false))
+	b.want("pfcount week", ":4")
+	b.want("bitcount both", ":4")
+	b.want("lindex sorted 0", "$1 1")
+	b.want("persist m2", ":1")
+}
+
 func TestACutOverCopiesWhatAMasterDoesNotPassOn(t *testing.T) {
 	for name, writesStopped := range map[string]bool{"fenced": false, "stopped": true} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/hyperloglog"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -50,6 +51,8 @@ func digestOf(e *command.Entry) (d digest) {
 	for m := range slices.Chunk(e.Values, e.Kind.Stride()) {
 		text = codec.AppendBytes(text[:0], m[0])
 		switch d.length++; e.Kind {
+		case command.StringEntry:
+			text = codec.AppendBytes(text[:0], hyperloglog.Canonical(m[0]))
 		case command.ListEntry:
 			text = codec.AppendUints(text, uint64(d.length))
 		case command.SortedSetEntry:

@@ -71,6 +71,8 @@ func (r *replayer) take(ctx context.Context, args command.Args) (err error) {
 	switch name := strings.ToLower(string(args[0])); name {
 	case "ping", "replconf", "multi", "exec", "publish", "spublish", "script":
 		return nil
+	case "pfcount": // which has only cached its count in the value
+		return nil
 	case "cluster":
 		return fmt.Errorf("%w: it ran %.32q", ErrSlotMoved, args[:min(len(args), 4)])
 	case "flushall":
@@ -104,6 +106,13 @@ func (r *replayer) take(ctx context.Context, args command.Args) (err error) {
 	switch {
 	case len(keys) == 0 || !spec.Has(command.Write) || spec.Has(command.Script):
 		return unsupported(args, errors.New("it is no plain write"))
+	case spec.Name == "sort" && command.SortsByOtherKeys(args):
+		return unsupported(args, errors.New("its patterns read keys that it does not name"))
+	case spec.Name == "msetex": // which is passed on only if it has set its keys
+		lifetime := slices.DeleteFunc(slices.Clone(args[2+len(keys):]), func(word []byte) bool { return command.Is(word, "nx") || command.Is(word, "xx") })
+		for pair := range slices.Chunk(keys, step) {
+			r.run(r.at.DB, "set", slices.Concat(pair, lifetime)...)
+		}
 	case spec.Has(command.Spans) || spec.Name == "msetnx": // which is passed on only if it has set its keys
 		for key := range slices.Chunk(keys, step) {
 			r.run(r.at.DB, strings.TrimSuffix(spec.Name, "nx"), key...)

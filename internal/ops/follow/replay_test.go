@@ -90,6 +90,7 @@ func history(t *testing.T, random *rand.Rand) (lines []string, keys []key, want 
 		"incr n#", "append t# x", "mset t# a t# b t# c", "del t# s#", "rpush l# # #", "sadd s# # #", "zincrby z# 1 #", "hincrby h# # 1",
 		"rpoplpush l# l#", "lmove l# l# left right", "smove s# s# #", "rename h# h#", "copy z# z# replace", "sunionstore s# s# s#",
 		"zunionstore z# 2 z# s#", "rpush l#" + strings.Repeat(" #", 600), "rename l# l#",
+		"bitop xor t# t# t#", "pfadd p# # #", "pfmerge p# p# p#", "sort s# desc store l#", "msetex 2 t# a t# b keepttl",
 	}
 	plain := newBench(t, 1)
 	for len(lines) < 250 {
@@ -104,8 +105,8 @@ func history(t *testing.T, random *rand.Rand) (lines []string, keys []key, want 
 			lines = append(lines, line)
 		}
 	}
-	for i := range 6 * 8 {
-		keys = append(keys, key{name: fmt.Sprintf("%c%d", "ntlszh"[i/8], i%8)})
+	for i := range 7 * 8 {
+		keys = append(keys, key{name: fmt.Sprintf("%c%d", "ntlszhp"[i/8], i%8)})
 	}
 	want, err := plain.digests(t.Context(), keys)
 	must(t, err)
@@ -350,7 +351,7 @@ func TestOldKeysStayUntilANewCopyIsWhole(t *testing.T) {
 
 func TestWhatCannotBeFollowedIsNamed(t *testing.T) {
 	for line, want := range map[string]string{
-		"PFADD visitors 1": `["PFADD" "visitors"]`, "swapdb 0 1": "swapdb", "select 16": `["select" "16"]`, "function load x": "function",
+		"VADD visitors 1": `["VADD" "visitors"]`, "sort a by w* store b": "does not name", "swapdb 0 1": "swapdb", "select 16": `["select" "16"]`, "function load x": "function",
 		"lset list 0 x": `["lset" "list"] in database 0`, "cluster setslot 7 node x": "resharded",
 		"set large " + strings.Repeat("x", command.MaxValueBytes+1): `["set" "large"]`,
 	} {

@@ -10,9 +10,9 @@ import (
 
 const (
 	absentCommands = `asking bgrewriteaof bgsave clusterscan debug failover lastsave lolwut migrate monitor psync replconf
-		replicaof role save shutdown slaveof swapdb sync trimslots fcall fcall_ro
-		delex digest increx lcs msetex sort sort_ro substr xackdel xcfgset xdelex xidmprecord xnack
-		bitcount bitfield bitfield_ro bitop bitpos getbit setbit pfadd pfcount pfdebug pfmerge pfselftest
+		replicaof save shutdown slaveof swapdb sync trimslots fcall fcall_ro
+		delex digest increx lcs substr xackdel xcfgset xdelex xidmprecord xnack
+		pfdebug pfselftest
 		arcount ardel ardelrange arget argetrange argrep arinfo arinsert arlastitems arlen armget armset arnext arop arring arscan arseek arset
 		vadd vcard vdim vemb vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim`
 

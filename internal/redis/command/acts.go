@@ -29,7 +29,7 @@ type act struct {
 	first, rest, whole access
 }
 
-// Categories returns Valkey's categories of commands. Some have none here.
+// Categories returns Valkey's categories of commands.
 func Categories() []string {
 	return strings.Fields(`keyspace read write set sortedset list hash string bitmap hyperloglog geo stream pubsub
 		admin fast slow blocking dangerous connection transaction scripting`)
@@ -55,27 +55,27 @@ var subcommands = map[string]string{
 
 // In these lists a command stands for its subcommands too.
 const (
-	fastActs = `get setnx getset getdel getex delifeq mget incr decr incrby decrby incrbyfloat append strlen
+	fastActs = `get setnx getset getdel getex delifeq mget incr decr incrby decrby incrbyfloat append strlen getbit bitfield_ro pfadd
 		hset hmset hsetnx hget hmget hdel hlen hexists hstrlen hincrby hincrbyfloat hgetdel hgetex hsetex
 		hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist
 		sadd srem scard sismember smismember spop smove lpush rpush lpushx rpushx lpop rpop llen
 		zadd zincrby zrem zcard zscore zmscore zrank zrevrank zcount zlexcount zpopmin zpopmax bzpopmin bzpopmax
 		xadd xlen xdel xsetid xack xclaim xautoclaim publish spublish multi discard watch unwatch
 		unlink exists touch type expire pexpire expireat pexpireat ttl pttl expiretime pexpiretime persist renamenx move
-		hello auth ping echo select readonly readwrite reset quit time dbsize`
-	adminActs     = `client|list slowlog config hotspots acl|list acl|users acl|log cluster|replicas cluster|slaves`
-	dangerousActs = adminActs + ` restore restore-asking keys info flushdb flushall`
+		hello auth ping echo select readonly readwrite reset quit time dbsize role`
+	adminActs     = `role client|list slowlog config hotspots acl|list acl|users acl|log cluster|replicas cluster|slaves`
+	dangerousActs = adminActs + ` sort sort_ro restore restore-asking keys info flushdb flushall`
 
 	// sizeActs tell only whether something is there, or how large it is.
 	sizeActs = `strlen hlen hexists hstrlen scard sismember zcard llen xlen exists touch type object memory watch`
 	// blindActs write, and reply with no value.
-	blindActs = `set setex psetex setnx delifeq mset msetnx append setrange sadd srem geoadd
+	blindActs = `set setex psetex setnx delifeq mset msetnx msetex pfadd append setrange sadd srem geoadd
 		hset hmset hsetnx hdel hsetex hexpire hpexpire hexpireat hpexpireat hpersist
 		zadd zrem zremrangebyrank zremrangebyscore zremrangebylex lpush rpush lpushx rpushx lset ltrim linsert lrem
 		xadd xdel xtrim xsetid xgroup xack del unlink expire pexpire expireat pexpireat persist restore restore-asking`
 	movingActs  = `smove lmove rpoplpush blmove brpoplpush rename renamenx`
-	storingActs = `sunionstore sinterstore sdiffstore zrangestore zunionstore zinterstore zdiffstore geosearchstore`
-	copyingActs = `copy georadius georadiusbymember`
+	storingActs = `sunionstore sinterstore sdiffstore zrangestore zunionstore zinterstore zdiffstore geosearchstore bitop`
+	copyingActs = `copy georadius georadiusbymember sort`
 )
 
 // allActs has each command at its Number, and then the subcommands.
@@ -116,6 +116,8 @@ func newAct(spec *Spec, name string) act {
 		a.first, a.rest = toWrite, toWrite
 	case a.among(movingActs):
 		a.first, a.rest = toBoth, toWrite
+	case a.among("pfmerge"):
+		a.first, a.rest = toBoth, toRead
 	case a.among(storingActs):
 		a.first, a.rest = toWrite, toRead
 	case a.among(copyingActs):
@@ -131,13 +133,15 @@ func (a *act) isIn(category string) bool {
 	onData := spec.Group != "pubsub" && spec.Group != "scripting" && spec.Name != "watch"
 	switch category {
 	case "keyspace":
-		return spec.Group == "generic" || a.among("dbsize flushdb flushall")
+		return (spec.Group == "generic" && !spec.isSort()) || a.among("dbsize flushdb flushall")
 	case "read":
 		return onData && spec.UsesDatabase() && !spec.Has(Write)
 	case "write":
 		return onData && spec.Has(Write)
 	case "sortedset":
-		return spec.Group == "sorted-set"
+		return spec.Group == "sorted-set" || spec.isSort()
+	case "list", "set":
+		return spec.Group == category || spec.isSort()
 	case "transaction": // ONCE stores its reply, so it is only among the writes
 		return spec.Group == "transactions" && !spec.Has(Wraps)
 	case "connection":

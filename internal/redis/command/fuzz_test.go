@@ -82,7 +82,7 @@ func fuzzSeeds(t testing.TB) (lines []string) {
 		"K", "K f", "K 1", "K 1 2", "K 0 -1", "K 1 f", "K - +", "K K", "K K f", "K K 0 -1", "1 K", "K 1 K", "1 K left", "1 K min", "0 1 K left", "0 1 K min", "K K left right", "K before f 1",
 		"K fields 1 f", "K fields 1 f 1", "K 9 fields 1 f", "encoding K", "usage K", "k 0 @K", "K f 9223372036854775807", "K -1 4194303",
 		"K * f 1", "streams K 0", "K maxlen 0", "destroy K f", "group f f streams K 0", "K f 1", "K f c 0 1", "stream K full",
-		"K 1 2 f", "K 1 2 3 km", "K f 3 km", "K fromlonlat 1 2 bybox 3 4 km", "K K frommember f byradius 1e300 m",
+		"K 1 1", "and K K", "K 1 2 f", "K 1 2 3 km", "K f 3 km", "K fromlonlat 1 2 bybox 3 4 km", "K K frommember f byradius 1e300 m",
 	}
 	for _, spec := range command.All() {
 		lines = append(lines, spec.Name+" "+strings.ToLower(spec.Syntax))

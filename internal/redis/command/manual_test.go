@@ -59,7 +59,7 @@ func manual() string {
 		keyspace.MaxLocks, keyspace.MaxLockBytes>>20, MaxComputedBytes>>20, MaxReplyBytes>>20, keyspace.MaxWork, keyspace.WorkBytes, keyspace.MaxChanges, eval.MaxChangeBytes>>20, keyspace.MaxMemory>>20, MaxPatternBytes, script.MaxSourceBytes>>10,
 		script.MaxSteps, script.MaxBytes>>20, WatchLife.Minutes(), MaxTokenBytes, TokenLife.Minutes(), MaxRecordedBytes>>20)
 	titles := map[string]string{"string": "Strings", "hash": "Hashes", "set": "Sets", "sorted-set": "Sorted sets", "list": "Lists",
-		"stream": "Streams", "geo": "Places",
+		"stream": "Streams", "bitmap": "Bitmaps", "hyperloglog": "HyperLogLogs", "geo": "Places",
 		"generic": "Keys", "pubsub": "Pub/sub", "transactions": "Transactions", "scripting": "Scripts", "connection": "Connection", "server": "Server"}
 	group := ""
 	for _, spec := range All() {

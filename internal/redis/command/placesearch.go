@@ -55,13 +55,16 @@ func searchPlaces(form placeSearch) func(*Request, Args) error {
 	}
 }
 
-// searchKeys returns the keys of an older command whose options start at some argument.
+// searchKeys returns the keys of a SORT, or of an older search, whose options start at some argument.
 func searchKeys(args Args, options int) Args {
 	keys := args[1:2:2]
 	for i := options; i+1 < len(args); i++ {
-		if Is(args[i], "store") || Is(args[i], "storedist") {
+		switch {
+		case Is(args[i], "store") || Is(args[i], "storedist"):
 			i++
 			keys = append(keys[:1], args[i])
+		case Is(args[i], "by") || Is(args[i], "get"):
+			i++
 		}
 	}
 	return keys

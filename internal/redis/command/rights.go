@@ -106,6 +106,8 @@ func (s *selector) checkKeys(a *act, args Args) (denied []byte, ok bool) {
 		return nil, true
 	case a.whole != 0:
 		return []byte("*"), s.everyKey&a.whole != 0
+	case a.spec.isSort() && s.everyKey&toRead == 0 && SortsByOtherKeys(args):
+		return []byte("*"), false
 	case a.spec.Has(Wraps): // who can write nothing stores no reply either
 		return []byte("*"), slices.ContainsFunc(s.keys, func(p keyPattern) bool { return p.gives&toWrite != 0 })
 	}
@@ -113,6 +115,9 @@ func (s *selector) checkKeys(a *act, args Args) (denied []byte, ok bool) {
 	need := a.first
 	if len(args) > 3 && a.name == "set" && slices.ContainsFunc(args[3:], func(word []byte) bool { return Is(word, "get") }) {
 		need = toBoth
+	}
+	if a.name == "bitfield" && !hasWord(args[2:], "set", "incrby") {
+		need = toRead
 	}
 	for i := 0; i < len(keys); i, need = i+step, a.rest {
 		if !s.allowsKey(keys[i], need) {

@@ -89,7 +89,7 @@ func evalScript(mayWrite bool) func(*Request, Args) error {
 			return err
 		}
 		x.instant = 0 // each script of a transaction has its own
-		if m := x.image(); m == nil || m.here == nil {
+		if !x.reachesEveryTag() {
 			x.Tie(keys)
 			defer x.Untie()
 		}

@@ -80,7 +80,7 @@ func TestAScriptsBadCallHasValkeysWords(t *testing.T) {
 		"'object', 'ENCODING'": "-ERR Wrong number of args calling command from script",
 		"'memory', 'usage'":    "-ERR Wrong number of args calling command from script",
 		"'mset', 'k', 1, 'k'":  "-ERR wrong number of arguments for 'mset' command",
-		"'pfmerge', 'a', 'b'":  "-ERR Unknown command called from script ('pfmerge')",
+		"'swapdb', 'a', 'b'":   "-ERR Unknown command called from script ('swapdb')",
 	} {
 		s.expect(want, "eval", "return redis.call("+call+")", "1", "k")
 	}

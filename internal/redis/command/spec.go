@@ -216,13 +216,13 @@ func (s *Spec) KeysIn(args Args) (keys Args, step int) {
 	case k.Channel:
 		return ExchangeOf(args[k.First]), 1
 	case k.Count > 0:
-		if n, ok := resp.ParseInt(args[k.Count]); ok && n > 0 && n < int64(len(args)-k.Count) {
-			keys = args[k.Count+1:][:n]
+		if n, ok := resp.ParseInt(args[k.Count]); ok && n > 0 && n <= int64((len(args)-k.Count-1)/k.Step) {
+			keys = args[k.Count+1:][:int(n)*k.Step]
 		}
 		if k.First < k.Count {
 			keys = slices.Concat(args[k.First:k.Last+1], keys)
 		}
-		return keys, 1
+		return keys, k.Step
 	case k.Last < 0:
 		return args[k.First : len(args)+1+k.Last], k.Step
 	default:

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strconv"
 
@@ -79,7 +80,7 @@ func appendTo(x *Request, h keyspace.Head, args Args) error {
 	return strlen(x, h, nil)
 }
 
-// setOptions are the words that may follow SET, GETEX, HSETEX and HGETEX. Each
+// setOptions are the words that may follow SET, MSETEX, GETEX, HSETEX and HGETEX. Each
 // group takes one choice, which may be repeated.
 type setOptions struct {
 	condition, fieldCondition, lifetime string
@@ -176,15 +177,8 @@ func (x *Request) set(name string, key, value []byte, o *setOptions) error {
 	case "ifeq":
 		met = h.Exists() && bytes.Equal(h.Payload, o.expected)
 	}
-	switch {
-	case !met:
-	case o.lifetime == "keepttl":
-		x.update(&h, value)
-	case expiry == 0:
-		x.replace(&h, value)
-	default:
-		h.Kind, h.Payload = keyspace.StringKind, value
-		x.SaveUntil(&h, expiry)
+	if met {
+		x.saveString(&h, value, o, expiry)
 	}
 	switch {
 	case o.get:
@@ -193,6 +187,19 @@ func (x *Request) set(name string, key, value []byte, o *setOptions) error {
 		return x.OK()
 	}
 	return x.null()
+}
+
+// saveString makes a key a string with the lifetime that some options give it.
+func (x *Request) saveString(h *keyspace.Head, value []byte, o *setOptions, expiry cluster.Millis) {
+	switch {
+	case o.lifetime == "keepttl":
+		x.update(h, value)
+	case expiry == 0:
+		x.replace(h, value)
+	default:
+		h.Kind, h.Payload = keyspace.StringKind, value
+		x.SaveUntil(h, expiry)
+	}
 }
 
 func getex(x *Request, args Args) error {
@@ -358,4 +365,42 @@ func setrange(x *Request, args Args) error {
 		x.update(&h, value)
 	}
 	return strlen(x, h, nil)
+}
+
+var msetexWords = []string{"nx", "xx", "keepttl", "ex", "px", "exat", "pxat"}
+
+func msetex(x *Request, args Args) error {
+	count, ok := resp.ParseInt(args[1])
+	if !ok || count < 1 || count > math.MaxInt32 {
+		return Errorf("invalid numkeys value or out of range")
+	}
+	if 2*count > int64(len(args)-2) {
+		return ErrSyntax
+	}
+	pairs := args[2:][:2*count]
+	o, err := parseSetOptions(args[2+len(pairs):], msetexWords)
+	if err != nil {
+		return err
+	}
+	expiry, err := o.expiry(x, "msetex")
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(pairs) && o.condition != ""; i += 2 {
+		h, err := x.Load(pairs[i])
+		if err != nil {
+			return err
+		}
+		if h.Exists() != (o.condition == "xx") {
+			return x.Integer(0)
+		}
+	}
+	for pair := range slices.Chunk(pairs, 2) {
+		h, err := x.Load(pair[0])
+		if err != nil {
+			return err
+		}
+		x.saveString(&h, pair[1], &o, expiry)
+	}
+	return x.Integer(1)
 }

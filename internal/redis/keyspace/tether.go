@@ -18,6 +18,9 @@ type tether struct {
 	tags []uint64
 }
 
+// Tied reports whether the request is between Tie and Untie.
+func (x *Access) Tied() bool { return x.tether.on }
+
 // Untie ends what Tie began.
 func (x *Access) Untie() { x.tether.on = false }
 

@@ -23,7 +23,7 @@ func (j *job) followStray() {
 	}
 }
 
-func mayStray(s *command.Spec) bool { return s.Has(command.Script | command.Wraps) }
+func mayStray(s *command.Spec) bool { return s.MayStray() }
 
 // fencePause is how often a job looks whether a fence has been lifted.
 const fencePause = 2 * time.Millisecond

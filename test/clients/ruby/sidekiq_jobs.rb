@@ -6,12 +6,10 @@ require_relative "rounds"
 Redis.silence_deprecations = true if defined?(Redis)
 Sidekiq.logger.level = Logger::ERROR
 
-# Any error that the server reports ends it, but for the one known gap: from version 7 on, its metrics need BITFIELD.
+# Any error that the server reports ends it.
 Sidekiq.configure_server do |config|
   config.logger.level = Logger::ERROR
   config.error_handlers.replace([lambda do |error, _context, _config = nil|
-    next if error.message.match?(/unknown command 'bitfield'/i)
-
     warn error.full_message
     exit!(1)
   end])
