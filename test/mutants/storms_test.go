@@ -22,8 +22,11 @@ var stormMutants = []struct {
 		{"core/router/admission.go", "return float64(a.inFlight.len+1) <= a.window", "return true"},
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
-		{"core/router/poll.go", "max(cell.polls.typical.Late(), lateTrips*cell.delays.trip, pollTicks*c.poll.tick)", "5 * time.Millisecond"},
-		{"core/router/poll.go", "case overtaken && r.fleet.mayReact(cell, need):", "case overtaken || need >= 0:"},
+		{"core/router/poll.go", "max(cell.polls.patience.Wait(cell.delays.trip), pollTicks*c.poll.tick)", "5 * time.Millisecond"},
+		{"core/router/poll.go", "case r.mayHedge(cell, &c.poll):", "case true:"},
+	}},
+	{"second tries that take no notice of queues", "notice", stayedStormy, []edit{
+		{"base/stat/patience.go", "lateTrips = 4", "lateTrips = 0"},
 	}},
 	{"resends by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/resend.go", ">= r.overdueAfter(cell) && cell.reactions.allows(vital)", ">= 25*time.Millisecond"},

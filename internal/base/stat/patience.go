@@ -14,6 +14,8 @@ const (
 	// A call is late after quickFactor times what the quickest calls take, which are quickShare of all.
 	quickFactor = 3
 	quickShare  = 0.1
+	// lateTrips is how many of the cell's median round trips a call gets at least.
+	lateTrips = 4
 	// LeastPatience is the shortest wait. A process that is well may take that long to be woken and to take a step.
 	LeastPatience = 2 * time.Millisecond
 )
@@ -35,9 +37,11 @@ func (p *Patience) Observe(took time.Duration, share float64) {
 	p.common.observe(took, 1-share)
 }
 
-// Wait returns how long a try may take before the next is due.
-func (p *Patience) Wait() time.Duration {
-	return max(quickFactor*p.Quick(), time.Duration(p.common), LeastPatience)
+// Wait returns how long a try may take before the next is due. Trip is the median of the latest round trips to the
+// cell's machines. A few paused machines do not move that, but queues do, and sooner than the calls show them.
+// Second tries would then only lengthen the queues.
+func (p *Patience) Wait(trip time.Duration) time.Duration {
+	return max(quickFactor*p.Quick(), time.Duration(p.common), lateTrips*trip, LeastPatience)
 }
 
 // Quick returns what the quickest tenth of calls take, which is a round trip that met no trouble.

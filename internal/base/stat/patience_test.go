@@ -11,7 +11,7 @@ func play(p *Patience, share float64, draw func() time.Duration) float64 {
 	const calls = 20000
 	retried := 0
 	for i := range calls {
-		took, wait := draw(), p.Wait()
+		took, wait := draw(), p.Wait(0)
 		if took > wait {
 			took = min(took, wait+draw())
 			retried += i / (calls / 2)
@@ -30,8 +30,8 @@ func TestPausesDoNotLengthenTheWait(t *testing.T) {
 		}
 		return time.Millisecond + time.Duration(random.Int64N(int64(200*time.Microsecond)))
 	})
-	if p.Wait() > 4*time.Millisecond {
-		t.Errorf("calls of 1 ms wait %v for a second try", p.Wait())
+	if p.Wait(0) > 4*time.Millisecond {
+		t.Errorf("calls of 1 ms wait %v for a second try", p.Wait(0))
 	}
 }
 
@@ -56,8 +56,8 @@ func TestPatienceFollowsALongWayAndBack(t *testing.T) {
 	var p Patience
 	for _, trip := range []time.Duration{time.Millisecond, 50 * time.Millisecond, time.Millisecond} {
 		retried := play(&p, CheapTries, func() time.Duration { return trip })
-		if retried > 0 || p.Wait() > 4*trip {
-			t.Errorf("with trips of %v the wait is %v, and %.2f of calls got a second try", trip, p.Wait(), retried)
+		if retried > 0 || p.Wait(0) > 4*trip {
+			t.Errorf("with trips of %v the wait is %v, and %.2f of calls got a second try", trip, p.Wait(0), retried)
 		}
 	}
 }

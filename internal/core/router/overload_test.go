@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/stat"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -101,7 +102,7 @@ func TestTheLeaderGetsHalfOfAReadsHold(t *testing.T) {
 	for _, spent := range []float64{0, 100 * baseReactions} {
 		w := pollWorld(t)
 		w.mute = true
-		w.router.fleet.cells[0].polls.typical.Observe(time.Second)
+		w.router.fleet.cells[0].polls.patience.Observe(time.Second, stat.CheapTries)
 		w.router.fleet.cells[0].reactions.spend(spent)
 		_, e := w.poll()
 		e.want(t, nil, DefaultHold/2+10*ms)

@@ -145,3 +145,15 @@ func TestNoPollIsSettledByAnEarlierConfigurationThanTheRouterKnows(t *testing.T)
 		t.Errorf("the read did not go on to the leader: %+v", w.router.counts)
 	}
 }
+
+func TestOneSecondTryPassesOverTwoLateVoters(t *testing.T) {
+	w := pollWorld(t)
+	w.poll()
+	w.router.fleet.cells[0].reactions.spend(100 * baseReactions)
+	w.dead[2], w.dead[3] = true, true
+	for range 5 {
+		if server, e := w.poll(); server == 0 || e.took > 7*w.delay {
+			t.Fatalf("node %d served after %v, with round trips of %v", server, e.took, w.delay)
+		}
+	}
+}

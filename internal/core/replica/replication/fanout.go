@@ -93,6 +93,7 @@ func (l *Leader) FanOut(appends []wire.ShardMessage) {
 	if anyAsync {
 		l.armHedge()
 	}
+	l.timeWrite()
 }
 
 // holdBack keeps a large append from a standby until the voters have it, since they share the leader's link.
@@ -220,6 +221,7 @@ func (l *Leader) AnnounceCommits(answered uint64) {
 		return
 	}
 	l.acknowledged = false
+	l.noteSaved()
 	l.shareCommit(answered)
 	for i := range l.Followers {
 		l.announceCommit(&l.Followers[i])

@@ -151,6 +151,8 @@ type Leader struct {
 	allowance int64
 	queue     queue
 	flights   []flight
+	// timed is the write that is being timed for the node's hedges, if its index is not zero.
+	timed hedge
 
 	// resending lets this step's appends out at once, even if they carry only a commit index.
 	resending bool

@@ -24,7 +24,8 @@ import (
 // hedges is a node's writes that went at once to only some voters, in the order sent.
 type hedges struct {
 	waiting []hedge
-	typical stat.Median
+	// patience follows how long writes take to be saved.
+	patience stat.Patience
 	// late has the machines that kept a write waiting, and have acknowledged nothing since.
 	// It may have this machine, for its disk.
 	late []*roster.Peer
@@ -138,21 +139,34 @@ func (n *Node) HedgeLateWrites() time.Duration {
 	for len(q.waiting) > 0 {
 		w := q.waiting[0]
 		if !w.leader.resigned && w.leader.group.Answerable() < w.index {
-			due := w.sent + n.HedgeAfter(q.typical.Late())
+			due := w.sent + n.HedgeAfter()
 			if n.now < due {
 				return due
 			}
 			n.blame(w)
 			w.leader.Hedge()
 		}
-		q.typical.Observe(n.now - w.sent)
 		q.waiting = fifo.Drop(q.waiting, 1)
 	}
 	return math.MaxInt64
 }
 
-// HedgeAfter returns when to ask more voters than are needed, given the wait in a cell that is well.
-// While round trips are long all over the cell the others would be no quicker, and asking adds to the load.
-func (n *Node) HedgeAfter(usual time.Duration) time.Duration {
-	return max(usual, 2*n.roster.SlowTrip())
+// HedgeAfter returns when to ask more voters than are needed.
+func (n *Node) HedgeAfter() time.Duration { return n.hedges.patience.Wait(n.roster.MedianTrip()) }
+
+// timeWrite starts the clock on the entries that have just been sent, unless it runs for earlier ones.
+// So a busy shard whose voters are paused counts as one slow write.
+func (l *Leader) timeWrite() {
+	_, last := l.log.Bounds()
+	if l.timed.index == 0 && l.group.Answerable() < last {
+		l.timed = hedge{index: last, sent: l.node.now}
+	}
+}
+
+// noteSaved stops that clock once its entries are saved.
+func (l *Leader) noteSaved() {
+	if l.timed.index != 0 && l.group.Answerable() >= l.timed.index {
+		l.node.hedges.patience.Observe(l.node.now-l.timed.sent, stat.CheapTries)
+		l.timed = hedge{}
+	}
 }
