@@ -27,7 +27,9 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 	}
 
 	lastApplied := lastApplied(b.ops, results)
-	var behindFailure, withheld, failed bool
+	var behindFailure, withheld bool
+	var failed *op // the last command that has got a failure
+	var failure error
 	for i, result := range results {
 		o := b.ops[i]
 		if o.isHeldBack(result.Err) {
@@ -50,7 +52,9 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 		case i == len(results)-1 && p.retries.dropsToken(o, result.Reply):
 		default:
 			p.takeResult(o, result)
-			failed = failed || result.Err != nil
+			if result.Err != nil {
+				failed, failure = o, result.Err
+			}
 		}
 		behindFailure = behindFailure || result.Err != nil
 	}
@@ -59,7 +63,10 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 		if p.waits(first) {
 			p.endVigil()
 		}
-		p.haste.note(p, b, failed)
+		p.haste.note(p, b, failed != nil)
+	}
+	if failed != nil && errors.Is(failure, router.ErrOverloaded) {
+		p.refuseOverload(failed)
 	}
 	if p.hungUp || b.began < p.stoodStillAt {
 		p.refuseLate()
@@ -79,6 +86,18 @@ func lastApplied(ops []*op, results []txn.Result) int {
 		}
 	}
 	return -1
+}
+
+// refuseOverload is for a command that an overloaded cell has had no room for. The queued commands for that cell have
+// waited about as long, so they are refused with it. Each would otherwise wait for a verdict of its own.
+func (p *pipeline) refuseOverload(refused *op) {
+	owners := p.shared.Backend.Map()
+	cell := owners.At(refused.hash).Cell
+	for o := range p.ops.Iter() {
+		if o.isQueued() && !o.patient && !p.waits(o) && owners.At(o.hash).Cell == cell {
+			p.takeResult(o, txn.Result{Err: router.ErrOverloaded})
+		}
+	}
 }
 
 // lacksRoom reports whether there is no memory for a read's reply.

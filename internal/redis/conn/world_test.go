@@ -146,6 +146,7 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 func (w *world) Submit(calls ...router.Call) {
 	time.Sleep(w.stopsInSubmit)
 	w.stopsInSubmit = 0
+	commandtest.Admit(calls...)
 	for _, call := range calls {
 		hold := map[bool]time.Duration{false: w.shared.Hold, true: w.shared.WriteHold}[call.Write]
 		if step := wire.DecodeStep(call.Body); w.losesSteps && step != nil && step.Kind == wire.Try && w.random.IntN(30) == 0 {

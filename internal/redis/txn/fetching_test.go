@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // load adds n members of some bytes to a collection, each behind its number if the command takes pairs.
@@ -238,6 +239,7 @@ type homeless struct {
 }
 
 func (b *homeless) Submit(calls ...router.Call) {
+	commandtest.Admit(calls...)
 	for _, call := range calls {
 		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Try && step.Home == b.Map().ShardOf(call.To.First) {
 			b.held <- call

@@ -44,8 +44,7 @@ func (j *job) needsPatience() time.Duration {
 // timeRound takes in that a call of a round has ended.
 func (a *attempt) timeRound(q *ask) {
 	if a.untilHalf--; a.untilHalf == 0 && q.kind != 0 {
-		c := a.stream.c
-		c.tempo.observe(c.mono() - a.roundBegan)
+		a.stream.c.tempo.observe(a.roundAge())
 	}
 }
 

@@ -51,6 +51,7 @@ func (j *job) readInOrder() {
 	for i := range round.reads {
 		calls[i] = round.callFor(&round.reads[i])
 		calls[i].WantsOld = i < len(calls)-1
+		j.run.enlist(&calls[i])
 		j.tickets[i] = calls[i].Ticket
 	}
 	j.stream.c.backend.Submit(calls...)

@@ -184,11 +184,11 @@ func (a *attempt) checkPace() {
 		a.arm(repliesApart)
 		return
 	}
-	took, period := c.mono()-a.roundBegan, c.tempo.alarm()
+	took, period := a.roundAge(), c.tempo.alarm()
 	if a.arm(period - took%period); took < period {
 		return
 	}
-	a.stepAside()
+	a.leaveYard() // it waits for something such as an election, which must not hold up the others
 	holding := slices.ContainsFunc(a.visits, func(v visit) bool { return (v.locked || v.marked) && v.calls == 0 })
 	stepping := !a.anyTry(noTry) || slices.ContainsFunc(a.visits, func(v visit) bool { return v.busy || (v.marked && !v.locked) })
 	if a.over || (!a.isCarrier() && (!holding || !stepping || took+period <= a.patience)) {

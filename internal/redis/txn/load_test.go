@@ -12,6 +12,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // These tests run on a simulated clock, with a gateway's hold for writes.
@@ -49,48 +50,49 @@ func (w *world) offer(perSecond int, request func(n int) Request) (served int, l
 	return served / 5, longest
 }
 
-// atRest checks that the shards and the gate are left with nothing.
+// atRest checks that the shards and the coordinator are left with nothing.
 func (w *world) atRest() {
 	time.Sleep(time.Minute)
 	w.settled()
-	for _, mu := range []*sync.Mutex{&w.mu, &w.yard.mu, &w.gate.mu} {
+	for _, mu := range []*sync.Mutex{&w.mu, &w.yard.mu, &w.room.mu} {
 		mu.Lock()
 		defer mu.Unlock()
 	}
 	if y := &w.yard; len(y.last)+len(y.forming)+len(y.ready)+y.visits+len(w.ends.byShard) != 0 {
 		w.Errorf("the yard is left as %+v, and the ends as %+v", y, &w.ends)
 	}
-	for _, l := range w.gate.lines {
-		if l.used != 0 || !l.empty() {
-			w.Errorf("a line is left as %+v", *l)
-		}
+	if w.room.used != 0 || len(w.room.waiting) != 0 {
+		w.Errorf("the room is left as %+v", &w.room)
 	}
 }
 
 func TestAnOverloadOfWideTransactionsIsServedNearCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The cell takes a call a millisecond. As in a router, those that are not exempt queue, and are refused in the end.
+		// The cell takes a call a millisecond. As in a router, a batch waits once, and is refused whole if that would take too long.
 		const shards, capacity = 16, 1000 / (2*16 + 1)
 		w := newTimedWorld(t, shards)
 		var mu sync.Mutex
-		free := time.Now()
+		free, turns := time.Now(), map[*router.Batch]time.Time{}
+		w.cluster.HasWindow = true
 		w.cluster.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 			mu.Lock()
-			held := max(time.Until(free), 0)
-			if call.Patience != router.Exempt && held > gatewayHold*3/4 {
+			wait := max(time.Until(free), 0)
+			turn, known := turns[call.Batch]
+			if !known && call.Batch != nil && wait <= gatewayHold/2 {
+				turn = time.Now().Add(wait)
+			}
+			turns[call.Batch] = turn
+			if call.Batch != nil && turn.IsZero() {
 				mu.Unlock()
-				time.Sleep(gatewayHold * 3 / 4)
-				return router.Result{Err: errRefused, Held: gatewayHold * 3 / 4}
+				time.Sleep(gatewayHold / 2)
+				return router.Result{Err: router.ErrOverloaded}
 			}
-			free = time.Now().Add(held + time.Millisecond)
+			free = time.Now().Add(wait + time.Millisecond)
 			mu.Unlock()
-			if call.Patience == router.Exempt {
-				held = 0
-			}
-			time.Sleep(held + time.Millisecond)
-			r := apply()
-			r.Held = held
-			return r
+			time.Sleep(time.Until(turn))
+			commandtest.Admit(call)
+			time.Sleep(time.Millisecond)
+			return apply()
 		}
 		tags := w.keysApart(shards)
 		served, _ := w.offer(5*capacity, func(n int) Request {
@@ -128,7 +130,7 @@ func TestAnOverloadOfTwoHotKeysIsServedNearCapacity(t *testing.T) {
 func TestImagesTogetherStayWithinTheirMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newTimedWorld(t, 8)
-		w.gate.memory = command.MaxComputedBytes
+		w.room.size = command.MaxComputedBytes
 		k := w.keysApart(2)
 		for _, key := range k {
 			words := []string{"sadd", key}
@@ -173,7 +175,7 @@ func TestTransactionsThatWaitForADeadShardHoldUpNoOthers(t *testing.T) {
 			return router.Result{Err: errRefused}
 		}
 		var group sync.WaitGroup
-		for n := range firstWindow / 2 {
+		for n := range 1024 {
 			group.Go(func() { w.pipeline(one(strings.Fields(fmt.Sprintf("mset {%s}%d v {%s}%d v", k[0], n, k[1], n))...)) })
 		}
 		synctest.Wait()
@@ -191,7 +193,7 @@ func TestTheLineForMemoryEmptiesOnceItsCauseHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clients, valueBytes = 20, 20_000
 		w := newTimedWorld(t, 8)
-		w.gate.memory = clients * valueBytes * 5 / 4
+		w.room.size = clients * valueBytes * 5 / 4
 		k := w.keysApart(2)
 		w.value(one("set", k[0], strings.Repeat("x", valueBytes)))
 		w.cluster.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
@@ -220,18 +222,18 @@ func TestTheLineForMemoryEmptiesOnceItsCauseHasGone(t *testing.T) {
 			return served.Load()
 		}
 		before := rate()
-		large := &place{lineID: lineID{scarcity: ofMemory}, weight: w.gate.memory}
-		w.gate.mu.Lock()
-		w.gate.line(large.lineID).seat(large)
-		w.gate.mu.Unlock()
+		large := &roomShare{bytes: w.room.size}
+		w.room.mu.Lock()
+		w.room.give(large)
+		w.room.mu.Unlock()
 		time.Sleep(50 * time.Millisecond)
-		if w.gate.waiters.Load() == 0 {
+		if w.room.waiters.Load() == 0 {
 			t.Error("none waits for a full room")
 		}
-		w.gate.leave([]*place{large})
+		w.room.leave(large)
 		w.admitWaiting()
-		if after := rate(); after < before*9/10 || w.gate.waiters.Load() > 0 {
-			t.Errorf("%d were served before and %d after, and %d still wait", before, after, w.gate.waiters.Load())
+		if after := rate(); after < before*9/10 || w.room.waiters.Load() > 0 {
+			t.Errorf("%d were served before and %d after, and %d still wait", before, after, w.room.waiters.Load())
 		}
 		stop.Store(true)
 		group.Wait()
@@ -240,13 +242,12 @@ func TestTheLineForMemoryEmptiesOnceItsCauseHasGone(t *testing.T) {
 }
 
 func TestAnImageWithRoomGrowsAheadOfThoseThatWait(t *testing.T) {
-	g := &gate{memory: 100, lines: map[lineID]*line{}}
-	id := lineID{scarcity: ofMemory}
-	begun, waiting := &place{lineID: id}, &job{items: make([]*item, 1), places: []*place{{lineID: id, weight: 100}}}
-	if !g.grow(begun, 10) || g.take(waiting, 0, time.Second) {
+	g := &imageRoom{size: 100}
+	begun, waiting := &roomShare{}, &job{memory: &roomShare{bytes: 100}}
+	if !g.grow(begun, 10) || g.enter(waiting, time.Second) {
 		t.Fatal("the room is not the first's alone")
 	}
-	if g.grow(&place{lineID: id}, 10) {
+	if g.grow(&roomShare{}, 10) {
 		t.Error("a newcomer passed the line")
 	}
 	if !g.grow(begun, 20) {
