@@ -10,3 +10,5 @@ Each failed one of 25,990 seeds at `e31ddf73`, and the product was right in each
 | 31400014246 | `overwriteWatched` allows no `UNKNOWN`. A second recovery had undone a split, and an idle gateway had yet to hear. Its first attempts went to dead machines, for a half that no longer existed. To send the write for the whole could apply it twice | A new check comes first: every gateway must forget such a split unasked within 10 s. The write is judged as before |
 
 The changes are in `voices.go`, `recover.go`, `cells.go` and `crosstraffic.go` of `internal/lab/detsim`.
+
+**Checked** by a model that did not write the change, by reading: as strict. The first and the last allow only what the guarantees name. The third still fails a pair that stays apart for 30 s, and no longer prints the whole cell.
