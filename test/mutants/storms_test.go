@@ -19,7 +19,7 @@ var stormMutants = []struct {
 	edits                 []edit
 }{
 	{"a gateway that sends all that it is offered", "burst", failedInStorm, []edit{
-		{"core/router/admission.go", "return float64(a.inFlight.len+1) <= a.window", "return true"},
+		{"core/router/admission.go", "return float64(a.inFlight.len+len(a.orphans)+1) <= a.window", "return true"},
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/poll.go", "max(cell.polls.patience.Wait(cell.delays.trip), pollTicks*c.poll.tick)", "5 * time.Millisecond"},

@@ -4,7 +4,7 @@ import "time"
 
 // Stamp is a short reading of a gateway's monotonic clock, or zero for none. A node returns
 // a request's stamp moved on by the time for which it held the request. Its age is then what
-// the network and the inboxes took, whatever the command or the disk did.
+// the network and the inboxes took, whatever the command or the disk did. While requests queue for its workers, the node moves it on by that much less.
 type Stamp uint16
 
 // StampUnit is how far an age may be out. A stamp wraps round after 8 s.

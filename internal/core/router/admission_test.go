@@ -89,6 +89,9 @@ func (w *crowd) Send(to cluster.Contact, f *wire.Frame) {
 		if q.Poll.Want != 0 {
 			reply.Status, reply.Attestation.Voters = wire.Attested, cluster.ReplicationFactor
 		}
+		if q.Write && q.Shard == 0 && id != 1 && w.hotService > 0 {
+			reply.Status, reply.Leader = wire.NotLeader, 1
+		}
 		out.Replies = append(out.Replies, reply)
 	}
 	n := len(f.Control) + len(f.Requests)
@@ -154,7 +157,7 @@ func summarize(t *testing.T, calls []endedCall, include func(cluster.ShardID) bo
 		case include != nil && !include(c.shard):
 		case c.err == nil:
 			took = append(took, c.took)
-		case !errors.Is(c.err, errCellOverloaded) || c.took > time.Second:
+		case !errors.Is(c.err, ErrOverloaded) || c.took > time.Second:
 			t.Fatalf("a call failed after %v with %v", c.took, c.err)
 		default:
 			failed++

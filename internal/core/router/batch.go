@@ -20,6 +20,9 @@ const (
 
 func (b *Batch) is(state batchState) bool { return b != nil && b.state == state }
 
+// undecided is also true of a call that stands alone.
+func (b *Batch) undecided() bool { return b == nil || b.state == 0 }
+
 func (b *Batch) become(state batchState) {
 	if b != nil {
 		b.state = state
@@ -36,26 +39,52 @@ func (r *Router) admitBatch(b *Batch) {
 	}
 }
 
-// admitBatches starts each batch that has come in this step, or has it wait for the most crowded of its cells.
-func (r *Router) admitBatches() {
-	for r.batched.first != nil {
-		batch := r.batched.first.Batch
-		var tightest *admission
-		for c := r.batched.first; c != nil && c.Batch == batch; c = c.links[placeLink].next {
-			if !c.window.isOpen() && (tightest == nil || c.window.queued > tightest.queued) {
-				tightest = c.window
-			}
-		}
-		for c := r.batched.first; c != nil && c.Batch == batch; c = r.batched.first {
-			r.batched.leave(c)
-			switch {
-			case batch.is(refused):
-				r.refuse(c)
-			case tightest == nil || batch.is(admitted):
-				r.place(c)
-			default:
-				tightest.lineUp(c, c.joined)
-			}
+// admitArrivals starts the calls that have come in this step, or has them wait.
+func (r *Router) admitArrivals() {
+	for r.arrived.first != nil {
+		r.pass(r.arrived.first, nil)
+	}
+}
+
+// nextInBatch returns the call behind one that waits, if the two are of one batch.
+func (c *call) nextInBatch() *call {
+	if next := c.links[placeLink].next; c.Batch != nil && next != nil && next.Batch == c.Batch {
+		return next
+	}
+	return nil
+}
+
+// firstInBatch is the same for the furthest ahead, which may be the call itself.
+func (c *call) firstInBatch() *call {
+	for c.links[placeLink].prev != nil && c.links[placeLink].prev.nextInBatch() == c {
+		c = c.links[placeLink].prev
+	}
+	return c
+}
+
+// pass moves a call whose turn has come, and the rest of its batch: to the longest lines that any of them has ahead, or else into the window.
+// It returns how many calls they were.
+func (r *Router) pass(first *call, passed *lines) (calls int) {
+	var longest *lines
+	for c := first; c != nil; c = c.nextInBatch() {
+		ahead := r.linesAhead(c, passed)
+		if ahead != nil && (longest == nil || ahead.queued > longest.queued) {
+			longest = ahead
 		}
 	}
+	for c := first; c != nil; calls++ {
+		next := c.nextInBatch()
+		c.held = r.waitClock() - c.joined
+		c.queued.leave(c)
+		switch {
+		case c.Batch.is(refused):
+			r.refuse(c)
+		case longest == nil || c.Batch.is(admitted):
+			r.place(c)
+		default:
+			longest.lineUp(c)
+		}
+		c = next
+	}
+	return calls
 }

@@ -45,6 +45,3 @@ func (r *Router) expireHasty() {
 		}
 	}
 }
-
-// ErrOverloaded is the failure of a call that has waited in vain for its cell's window.
-var ErrOverloaded = errCellOverloaded

@@ -3,7 +3,8 @@ package router
 import "time"
 
 // Calls that find their cell's window full wait in a line, first come first served. Each call gets a verdict after
-// overloadWait: it is refused then, unsent, or it waits on for a turn that it can expect. See journal/overload.md.
+// overloadWait: it is refused then, unsent, or it waits on for a turn that it can expect. While some must be
+// refused anyway, the newest go first, so that those which are served are served promptly. See journal/overload.md.
 
 // Patience says how long a call may wait for a place in its cell's window.
 type Patience uint8
@@ -28,9 +29,12 @@ const (
 	overloadMemory = 2 * time.Second
 	// A place that goes to an Overdue call counts as overdueCost places, when the lines take turns.
 	overdueCost = 7
+	// A wait is also too long if callers give up one call in the lines for every servedPerAbandoned that are served.
+	servedPerAbandoned = 16
 )
 
-var errCellOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
+// ErrOverloaded ends a call that could not wait for a window.
+var ErrOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
 
 // lines are the calls that wait for one window.
 type lines struct {
@@ -38,10 +42,17 @@ type lines struct {
 	queued     int
 	// turn is that of the line which was last served.
 	turn uint64
-	// served counts the calls that have left the lines for the window, and lately those of about the last overloadMemory, as of servedAt.
-	served   uint64
-	lately   float64
-	servedAt time.Duration
+	// served counts the calls that have had their turn.
+	served uint64
+	// These count the calls of about the last overloadMemory, as of counted.
+	servedLately, abandonedLately float64
+	counted                       time.Duration
+
+	// atNode means that they wait for one node, and not for a cell.
+	atNode bool
+	// Their window has these set. Widening means that it is doubling, and usualRate is the calls a second that it passes when all is well.
+	widening  bool
+	usualRate float64
 }
 
 // line has the calls of one patience.
@@ -66,6 +77,8 @@ type wait struct {
 	// joined is the router's waitClock when the wait began, and servedBefore its lines' count.
 	joined       time.Duration
 	servedBefore uint64
+	// held is how long it had waited when it last had a turn.
+	held time.Duration
 }
 
 // waitClock stands still during the router's own stalls.
@@ -87,13 +100,24 @@ func (w *waiters) leave(c *call) {
 	}
 }
 
-func (ls *lines) lineUp(c *call, since time.Duration) {
+// abandon is leave for a call that has ended without its turn.
+func (w *waiters) abandon(c *call) {
+	w.leave(c)
+	if w.of != nil {
+		w.of.abandonedLately++
+	}
+}
+
+func (ls *lines) lineUp(c *call) {
 	l := &ls.byPatience[c.Patience]
 	l.kept.of, l.fresh.of = ls, ls
 	l.turn = max(l.turn, ls.turn) // an empty line saves no turns
 	c.servedBefore = ls.served
-	l.fresh.join(c, since)
+	l.fresh.join(c, c.joined)
 }
+
+// recentRate returns the calls a second that have lately had their turn.
+func (ls *lines) recentRate() float64 { return ls.servedLately / overloadMemory.Seconds() }
 
 // overloaded reports whether calls have lately been refused.
 func (ls *lines) overloaded(now time.Duration) bool {
@@ -107,82 +131,78 @@ func (l *line) head() *call {
 	return l.fresh.first
 }
 
-// serve gives a place to the first call of the line whose turn it is, and to the rest of its batch.
+// serve gives the next call its turn, with the rest of its batch.
 func (r *Router) serve(ls *lines) {
-	var next *line
+	var l *line
 	for i := range ls.byPatience {
-		l := &ls.byPatience[i]
-		if l.head() != nil && (next == nil || l.turn < next.turn) {
-			next = l
+		other := &ls.byPatience[i]
+		if other.head() != nil && (l == nil || other.turn < l.turn) {
+			l = other
 		}
 	}
-	ls.turn = next.turn
-	ls.lately = fade(ls.lately, r.now.Mono-ls.servedAt, overloadMemory)
-	ls.servedAt = r.now.Mono
-	for c := next.head(); c != nil; c = next.head() {
-		next.turn++
-		if c.Patience == Overdue {
-			next.turn += overdueCost - 1
-		}
-		ls.served++
-		ls.lately++
-		c.held = r.waitClock() - c.joined
-		c.queued.leave(c)
-		if c.Batch.is(refused) {
-			r.refuse(c)
-		} else {
-			r.place(c)
-		}
-		if next.head() == nil || !next.head().Batch.is(admitted) {
-			return
-		}
+	c := l.head()
+	if r.now.Mono < l.overloadedUntil && c.queued == &l.fresh && float64(l.fresh.len) > ls.recentRate()*overloadWait.Seconds()/2 {
+		c = l.fresh.last.firstInBatch()
 	}
+	cost := uint64(1)
+	if c.Patience == Overdue {
+		cost = overdueCost
+	}
+	calls := uint64(r.pass(c, ls))
+	ls.turn = l.turn
+	l.turn += cost * calls
+	ls.served += calls
+	ls.servedLately += float64(calls)
 }
 
 // refuseHopeless gives the verdicts that are due, and refuses the calls that were kept in vain.
-func (r *Router) refuseHopeless(cell *load, l *line) {
-	for c := l.fresh.first; c != nil && r.now.Mono >= r.verdictTime(c); c = l.fresh.first {
-		l.fresh.leave(c)
-		switch {
-		case c.Batch.is(admitted):
-			r.place(c)
-		case !c.Batch.is(refused) && (c.Batch.is(kept) || r.mayWait(cell, l, c)):
-			c.Batch.become(kept)
-			l.kept.join(c, c.joined)
-		default:
-			r.refuseFrom(l, c)
-		}
+func (r *Router) refuseHopeless(ls *lines) {
+	if ls.queued == 0 {
+		return
 	}
-	for c := l.kept.first; c != nil && (c.Batch.is(refused) || r.now.Mono >= r.refusalTime(c)); c = l.kept.first {
-		l.kept.leave(c)
-		if c.Batch.is(admitted) {
-			r.place(c)
-		} else {
-			r.refuseFrom(l, c)
+	passed := r.now.Mono - ls.counted
+	ls.servedLately = fade(ls.servedLately, passed, overloadMemory)
+	ls.abandonedLately = fade(ls.abandonedLately, passed, overloadMemory)
+	ls.counted = r.now.Mono
+	for i := range ls.byPatience {
+		l := &ls.byPatience[i]
+		for c := l.fresh.first; c != nil && r.now.Mono >= r.verdictTime(c); c = l.fresh.first {
+			l.fresh.leave(c)
+			if c.Batch.is(kept) || (c.Batch.undecided() && r.mayWait(ls, l, c)) {
+				c.Batch.become(kept)
+				l.kept.join(c, c.joined)
+			} else {
+				r.endWait(l, c)
+			}
+		}
+		for c := l.kept.first; c != nil && (c.Batch.is(refused) || r.now.Mono >= r.refusalTime(c)); c = l.kept.first {
+			l.kept.leave(c)
+			r.endWait(l, c)
 		}
 	}
 }
 
 // mayWait reports whether a call can expect its turn in time, behind the calls that are kept already.
 // A hiccup and a burst must pass for no overload, so it goes by the best of three rates.
-func (r *Router) mayWait(cell *load, l *line, c *call) bool {
-	a := &cell.admission
+func (r *Router) mayWait(ls *lines, l *line, c *call) bool {
 	switch {
 	case c.Patience == Overdue:
 		return true
-	case r.now.Mono < l.overloadedUntil:
+	case r.now.Mono < l.overloadedUntil, ls.abandonedLately*servedPerAbandoned > max(ls.servedLately, ls.usualRate):
 		return false
-	case cell.delays.queueing < targetQueueing/4: // the window is doubling
+	case ls.widening:
 		return true
 	}
-	present := float64(a.served-c.servedBefore) / overloadWait.Seconds()
-	recent := a.lately / overloadMemory.Seconds()
-	usual := max(a.calm/calmMemory.Seconds(), a.floor/targetQueueing.Seconds())
-	return float64(l.kept.len) <= max(present, recent, usual)*(r.refusalTime(c)-r.now.Mono).Seconds()
+	present := float64(ls.served-c.servedBefore) / overloadWait.Seconds()
+	return float64(l.kept.len) <= max(present, ls.recentRate(), ls.usualRate)*(r.refusalTime(c)-r.now.Mono).Seconds()
 }
 
-func (r *Router) refuseFrom(l *line, c *call) {
-	c.held = r.waitClock() - c.joined
+// endWait refuses a call that has left its line, unless its batch has been admitted meanwhile.
+func (r *Router) endWait(l *line, c *call) {
+	if c.Batch.is(admitted) {
+		r.place(c)
+		return
+	}
 	l.overloadedUntil = r.now.Mono + overloadMemory
 	r.refuse(c)
 }
@@ -190,17 +210,20 @@ func (r *Router) refuseFrom(l *line, c *call) {
 func (r *Router) refuse(c *call) {
 	c.Batch.become(refused)
 	r.counts.Refused++
-	r.finish(c, Result{Err: errCellOverloaded})
+	r.finish(c, Result{Err: ErrOverloaded})
 }
 
-// nextVerdict returns when refuseHopeless next has anything to do in a line.
-func (r *Router) nextVerdict(l *line) time.Duration {
+// nextVerdict returns when refuseHopeless next has anything to do.
+func (r *Router) nextVerdict(ls *lines) time.Duration {
 	at := never
-	if c := l.fresh.first; c != nil {
-		at = r.verdictTime(c)
-	}
-	if c := l.kept.first; c != nil {
-		at = min(at, r.refusalTime(c))
+	for i := range ls.byPatience {
+		l := &ls.byPatience[i]
+		if l.fresh.first != nil {
+			at = min(at, r.verdictTime(l.fresh.first))
+		}
+		if l.kept.first != nil {
+			at = min(at, r.refusalTime(l.kept.first))
+		}
 	}
 	return at
 }

@@ -74,7 +74,7 @@ func TestABatchWaitsWholeAndOnlyOnce(t *testing.T) {
 		left, failed, began := 3, 0, w.now
 		for _, cell := range []int{1, 0, 0} {
 			r.Submit(Call{To: r.Map().Start(w.inCell(cell)()), Write: true, Batch: b, Body: []byte("body"), Done: func(result Result) {
-				if errors.Is(result.Err, errCellOverloaded) {
+				if errors.Is(result.Err, ErrOverloaded) {
 					failed++
 				}
 				switch left--; {
@@ -103,5 +103,46 @@ func TestABatchWaitsWholeAndOnlyOnce(t *testing.T) {
 	w.run(time.Second, nil)
 	if whole < 0.9*7*crowdMessages/4 || refused == 0 || torn > 0 || announced != whole || slowestRound > overloadWait {
 		t.Errorf("%d batches were served, %d refused, %d torn and %d announced, and a second round took %v", whole, refused, torn, announced, slowestRound)
+	}
+}
+
+// The callers together have less work than a burst may bring, so only their leaving shows that they wait too long.
+func TestCallersThatTimeOutInLineAreServedInTime(t *testing.T) {
+	const callers, timeout = 4000, 250 * ms
+	w := newCrowd(1, crowdMessages)
+	w.gateways = 8
+	r := w.routers[0]
+	type caller struct {
+		ticket *Ticket
+		since  time.Duration
+	}
+	var all [callers]caller
+	inTime := 0
+	load := func(*Router) {
+		for i := range all {
+			c := &all[i]
+			if c.ticket != nil && w.now-c.since >= timeout {
+				r.GiveUp(c.ticket)
+				c.ticket = nil
+			}
+			if c.ticket != nil || w.random.IntN(10) > 0 {
+				continue
+			}
+			ticket := new(Ticket)
+			*c = caller{ticket, w.now}
+			r.Submit(Call{To: r.Map().Start(w.inCell(0)()), Patience: Impatient, Ticket: ticket, Body: []byte("body"), Done: func(result Result) {
+				if c.ticket == ticket && result.Err == nil {
+					inTime++
+				}
+				if c.ticket == ticket {
+					c.ticket = nil
+				}
+			}})
+		}
+	}
+	w.run(2*time.Second, load)
+	inTime = 0
+	if w.run(2*time.Second, load); inTime < 0.7*2*crowdMessages {
+		t.Errorf("%d calls were served in time", inTime)
 	}
 }

@@ -1,8 +1,6 @@
 package command
 
 import (
-	"cmp"
-
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
@@ -24,9 +22,7 @@ func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) eval.Fin
 func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
 	x := e.begin(c)
 	defer survive(x, &c.Err)
-	left = x.RemoveGarbage(housekeeper{x}, all, limit)
-	c.Err = cmp.Or(c.Err, x.capture())
-	return left
+	return x.RemoveGarbage(housekeeper{x}, all, limit)
 }
 
 // Divide implements eval.Evaluator.

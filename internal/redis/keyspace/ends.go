@@ -9,11 +9,9 @@ const (
 // Push adds an element at one end of a list. It keeps the element until Commit.
 func (c *Collection) Push(element []byte, atRight bool) {
 	if atRight {
-		c.note("rpush", element)
-		c.insert(c.Ordered(), element)
+		c.Insert(c.Ordered(), element)
 	} else {
-		c.note("lpush", element)
-		c.insert(0, element)
+		c.Insert(0, element)
 	}
 }
 

@@ -87,18 +87,15 @@ func (c *Collection) SetScore(name []byte, s Score) error {
 			return nil
 		}
 		at := c.RankOf(old.Item(name))
-		c.cut(at, at+1)
+		c.Cut(at, at+1)
 		oldLen = ScoreLen
 	} else if c.HasDetached() {
 		if _, stored := c.getRow(scorePart, name); stored {
 			oldLen = ScoreLen
 		}
 	}
-	if c.noting {
-		c.noteScore(name, s)
-	}
 	item := s.Item(name)
-	c.insert(c.RankOf(item), item)
+	c.Insert(c.RankOf(item), item)
 	switch {
 	case c.rows[scorePart] > 0:
 		c.putRow(scorePart, name, item[:ScoreLen], oldLen)
@@ -112,20 +109,10 @@ func (c *Collection) SetScore(name []byte, s Score) error {
 
 // Unscore takes a name out of the order, and reports whether it was there.
 func (c *Collection) Unscore(name []byte) bool {
-	was := c.unscore(name)
-	if was && c.noting && c.Family == SortedSetKind {
-		c.noteRemoval(name)
-	} else if was && c.noting {
-		c.note("hpersist", []byte("fields"), Number(1), name)
-	}
-	return was
-}
-
-func (c *Collection) unscore(name []byte) bool {
 	old, ok := c.Score(name)
 	if ok {
 		at := c.RankOf(old.Item(name))
-		if c.cut(at, at+1); c.rows[scorePart] > 0 {
+		if c.Cut(at, at+1); c.rows[scorePart] > 0 {
 			c.deleteRow(scorePart, name, ScoreLen)
 		}
 	}
@@ -140,8 +127,6 @@ func (c *Collection) RemoveRanks(lo, hi int) {
 	case hi-lo == c.Ordered():
 		c.Clear()
 		return
-	case c.noting:
-		c.noteRanks(lo, hi)
 	}
 	switch large := c.isLarge(lo, hi); {
 	case large && c.RebuildFrom(RankRange{0, lo}, RankRange{hi, c.Ordered()}):
@@ -157,7 +142,7 @@ func (c *Collection) RemoveRanks(lo, hi int) {
 			return // and commit will fail
 		}
 	}
-	c.cut(lo, hi)
+	c.Cut(lo, hi)
 }
 
 // isLarge reports whether a range is too much to remove member by member. Each deleted score has its member's name in its key.

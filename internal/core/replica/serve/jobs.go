@@ -56,10 +56,11 @@ func (b *bySize[Queue]) of(q *request) *Queue {
 
 type job struct {
 	task
-	shard   *Shard
-	owner   *jobs
-	lane    eval.Lane
-	started time.Duration
+	shard *Shard
+	owner *jobs
+	lane  eval.Lane
+	// queued is when it began to wait for a worker, and started when it got one.
+	queued, started time.Duration
 }
 
 // lanes is a node's jobs, by the lane that they run in.
@@ -79,7 +80,7 @@ type jobs struct {
 
 // offload queues a task for a worker.
 func (s *Shard) offload(owner *jobs, t task, lane eval.Lane) {
-	j := &job{task: t, shard: s, owner: owner, lane: lane}
+	j := &job{task: t, shard: s, owner: owner, lane: lane, queued: s.front.now}
 	if owner.places == nil {
 		owner.places = map[*job]uint64{}
 	}
@@ -198,6 +199,16 @@ func (f *Front) ReadWait() time.Duration {
 		return f.now - running[0].started
 	}
 	return 0
+}
+
+// queueing returns how long a small request now waits for a light worker. Unlike a script or a lock, that delays
+// requests to all of the node's shards, and fewer requests would shorten it. So gateways count it as congestion.
+func (f *Front) queueing() time.Duration {
+	waiting := &f.lanes[eval.Light].waiting[0]
+	if waiting.Len() == 0 {
+		return 0
+	}
+	return min(f.now-waiting.Front().queued, HoldFor)
 }
 
 // AppliedOver returns a fixed view of the applied rows, given one of those on disk.
