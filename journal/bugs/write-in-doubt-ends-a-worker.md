@@ -39,3 +39,24 @@ The same rule closes a lead from a model-made reading: a gateway whose virtual m
 Below format 8 the limit is still a minute, and Celery's worker then gets the error in place of a close.
 
 **Test.** `TestAWriteInDoubtOutlastsALongStall`, `TestAWriteWhoseTokenWasSweptIsNotRepeated` and `TestHiddenTokensAreSwept`, with five plants. The first two fail on 0.9. `patient_writes_outlast_a_long_stall.py` plays it on real processes.
+
+## The second fix: the gateway says when it is done
+
+The three minutes were the shard's guess at when a gateway is done with a token. Only the gateway knows, so it now says: once a minute it sends each shard that it has used one small write,
+with the next token's number and the numbers that are still open there. The sweep removes what that covers, and puts the rest off. The horizon stays, a day back, for gateways that are gone.
+
+| Option | Verdict |
+|---|---|
+| While it waits after a pause, the gateway asks for the token's record | It mends the check on real processes, whose pause is two minutes, but not a cut of four |
+| Each write carries the gateway's oldest open token | No extra write. But a gateway that falls idle leaves its last tokens for a day, and every patient write changes a shared row |
+| The horizon waits for the slowest gateway | One that has crashed keeps all the others' tokens for a day |
+| One number for a gateway, without the list of open tokens | One stuck write keeps all later tokens, which is the 2.7 GB an hour above |
+| The sweep spares an unsettled token, as it did before the horizon | Every pass would find it again at once. So it gets a later expiry, by its age: some 13 rewrites in all |
+
+**Cost.** At most one more write a minute for each pair of a gateway and a shard that has patient writes. Tokens now go after two minutes, where they stayed for three to four.
+A gateway that stops or dies leaves about 72 s of its tokens for up to 36 hours. I estimate 50 MB in all at 5,000 patient writes a second.
+
+**What is left.** A write that stays in doubt for a day, while its shard serves, gets `UNKNOWN`. No shard can keep for ever what a gateway that never returns might want.
+
+**Test.** `TestAWriteInDoubtOutlastsItsGatewaysAbsence` has the three stories that used to end in `UNKNOWN`, and `TestATokenInDoubtOutlastsItsGatewaysReportsAndKeepsNoOther` the reports, with three more plants.
+`patient_write_outlasts_its_token.py` plays it on real processes.

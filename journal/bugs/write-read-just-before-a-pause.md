@@ -10,6 +10,6 @@ A pause within the turn was missed too: the turn read the clock again before it 
 
 **Fix.** Staleness counts up to the turn. And a turn that finds its own time a hold old treats that as a pause (`readClock`): ordinary writes are refused, and patient ones wait for a lost close.
 
-**What is left.** A pause between that last look at the clock and the dispatcher's own, which is a few microseconds for each call. The two count a hold from different moments. One absolute deadline for each command would end that.
+**What was left.** A pause between that last look at the clock and the dispatcher's own, which is a few microseconds for each call. The two count a hold from different moments. [One absolute deadline](../one-executor.md#one-deadline) has ended that.
 
 **Test.** `TestAWriteThatWasReadJustBeforeAPauseDoesNotLandAfterIt` failed before, and has a plant for each cause. The script then held in 50 of 50 shortened runs.

@@ -33,6 +33,7 @@ func TestWorkerMutants(t *testing.T) {
 	t.Parallel()
 	const inOrder, workers, mixed = "^TestEachLibrarysPipelineOutlastsAStallAndAppliesOnceInOrder$", "^TestSimulation$/workers", "^TestSimulation$/mixed"
 	const beforePause = "^TestAWriteThatWasReadJustBeforeAPauseDoesNotLandAfterIt$"
+	const absence, reports = "^TestAWriteInDoubtOutlastsItsGatewaysAbsence$", "^TestATokenInDoubtOutlastsItsGatewaysReports"
 	const beforeDispatch = "^TestAWriteDoesNotLandAfterAPauseJustBeforeItIsDispatched$"
 	const longStall, swept = "^TestAWriteInDoubtOutlastsALongStall$", "^TestAWriteWhoseTokenWasSweptIsNotRepeated$"
 	for name, m := range map[string]struct {
@@ -54,9 +55,12 @@ func TestWorkerMutants(t *testing.T) {
 		"a transaction whose hold begins when it runs": {beforeDispatch, "has landed", edit{"redis/txn/stream.go", "cmp.Or(requests[0].Deadline, ", "cmp.Or(0, "}},
 		"a pause between turns that goes unseen":       {beforeDispatch, "has landed", edit{"redis/conn/pauses.go", "gap > p.shared.WriteHold+watchEvery", "false"}},
 		"a resend that is taken for a new write":       {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
-		"an expired token that does not count":         {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored", ""}},
+		"an expired token that does not count":         {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored\n\tif", "if"}},
 		"a horizon that leaps over an outage": {longStall, "UNKNOWN",
-			edit{"redis/command/horizon.go", "z.movedAt.Add(-HiddenTokenLife)", "x.Now.Add(-HiddenTokenLife)"}},
+			edit{"redis/command/horizon.go", "z.movedAt.Add(-LongestDoubt)", "x.Now.Add(-LongestDoubt)"}},
+		"a sweep that waits for no gateway":              {absence, "the count is $2", edit{"redis/command/horizon.go", "isSettled(x, h)", "true"}},
+		"a report that covers an open token":             {reports, "the count is", edit{"redis/command/settled.go", "!slices.Contains(s.Open, number)", "!slices.Contains(s.Open, 0)"}},
+		"a token that is never settled":                  {reports, "bytes are left", edit{"redis/conn/tokens.go", "Below: l.last + 1", "Below: 0"}},
 		"a half that inherits no horizon":                {swept, "before splits got", edit{"redis/command/upkeep.go", ", horizonName)", ")"}},
 		"a shard that takes a swept token for new":       {swept, "the count is $2", edit{"redis/command/horizon.go", "return h, admitToken(x, &h)", "return h, nil"}},
 		"a transaction that takes a swept token for new": {swept, "the count is $2", edit{"redis/command/fetch.go", "err = admitToken(x, &h)", ""}},

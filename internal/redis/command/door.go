@@ -32,5 +32,5 @@ func runShutOut(x *Request, spec *Spec, args Args) error {
 
 // spared reports whether the sweep must leave a head alone, however long ago it expired.
 func spared(x *Request, h *keyspace.Head) bool {
-	return (x.Shut && h.Class == keyspace.KeyRows) || awaitsHorizon(x, h)
+	return x.Shut && h.Class == keyspace.KeyRows
 }

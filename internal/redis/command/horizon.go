@@ -17,15 +17,22 @@ import (
 // whatever any clock does:
 //
 //  1. A dated token counts until it is swept, also after it has expired.
-//  2. The sweep removes only tokens that were born at or before the shard's horizon, which never goes back.
+//  2. The sweep removes a token only if its gateway is done with it (settled.go), or if it was born at or before the shard's horizon.
+//     The horizon never goes back. The sweep puts off any other token.
 //  3. A request whose token has no record, and was born at or before the horizon, is refused.
 //
-// The horizon moves in steps, to a lifetime before the last step. A shard takes no step during an outage, and its first one
-// afterwards passes no token that was alive when the outage began. So a gateway has the time of one more step for its retry.
+// So the horizon is only for the tokens of a gateway that is gone. It moves in steps, to LongestDoubt before the last step.
+// A shard takes no step during an outage, so its first step afterwards does not count the outage.
+
+// LongestDoubt is how long a shard that serves keeps a token for a gateway that does not come back to it.
+const LongestDoubt = 24 * time.Hour
 
 const (
 	datedPrefix = HiddenPrefix + "@"
+	birthLen    = 8
 	horizonStep = time.Minute
+	// The sweep puts a token off by its age, but by no more than longestReprieve.
+	longestReprieve = LongestDoubt / 4
 )
 
 var (
@@ -36,7 +43,7 @@ var (
 // bornAt returns the birth of a dated token, and zero for any other.
 func bornAt(token []byte) cluster.Millis {
 	date, dated := bytes.CutPrefix(token, []byte(datedPrefix))
-	if !dated || len(date) < 8 {
+	if !dated || len(date) < birthLen {
 		return 0
 	}
 	return cluster.Millis(binary.BigEndian.Uint64(date))
@@ -65,26 +72,39 @@ func loadHorizon(x *Request) (horizon, error) {
 	return horizon{row, cluster.Millis(r.Uint()), cluster.Millis(r.Uint())}, err
 }
 
-func (z *horizon) mayMove(now cluster.Millis) bool { return now >= z.movedAt.Add(horizonStep) }
-
-// moveHorizon takes a step if one is due, for a sweep that has come to a dated token.
-func moveHorizon(x *Request) {
-	z, err := loadHorizon(x)
-	if err != nil || !z.mayMove(x.Now) {
+// move takes a step if one is due.
+func (z *horizon) move(x *Request) {
+	if x.Now < z.movedAt.Add(horizonStep) {
 		return
 	}
-	at := max(z.at, z.movedAt.Add(-HiddenTokenLife))
-	z.row.Kind, z.row.Payload = keyspace.StringKind, codec.AppendUints(nil, uint64(at), uint64(x.Now))
+	z.at = max(z.at, z.movedAt.Add(-LongestDoubt))
+	z.row.Kind, z.row.Payload = keyspace.StringKind, codec.AppendUints(nil, uint64(z.at), uint64(x.Now))
 	x.Save(&z.row)
 }
 
-// awaitsHorizon reports whether a head is a dated token that the sweep can neither remove nor move the horizon for.
-func awaitsHorizon(x *Request, h *keyspace.Head) bool {
-	if tokenBirth(h) == 0 {
-		return false
-	}
+// mayForget reports whether a dated token is no longer needed.
+func mayForget(x *Request, h *keyspace.Head) bool {
 	z, err := loadHorizon(x)
-	return err != nil || (tokenBirth(h) > z.at && !z.mayMove(x.Now))
+	return err == nil && (tokenBirth(h) <= z.at || isSettled(x, h))
+}
+
+// reprieve is for a sweep that has come to a dated token. Unless the token may be forgotten, it gets a later expiry, so that the sweep leaves it.
+func reprieve(x *Request, h keyspace.Head) {
+	z, err := loadHorizon(x)
+	if err == nil {
+		z.move(x)
+	}
+	row := h.AppendKey(nil)
+	if mayForget(x, &h) || x.LockedOut(row) || !x.Span.Contains(row) {
+		return
+	}
+	err = x.ReadHead(&h)
+	if err != nil || h.Size == 0 || h.Exists() {
+		return
+	}
+	h.Record = h.Stored
+	h.Expiry = x.Now.Add(min(max(x.Now.Sub(tokenBirth(&h)), HiddenTokenLife), longestReprieve))
+	x.PutExcused(&h)
 }
 
 // findDated is Once.find for a dated token. On an image, the shard has admitted the token when it handed out its row.

@@ -48,7 +48,7 @@ func (k housekeeper) Spares(h keyspace.Head) bool { return spared(k.x, &h) }
 
 func (k housekeeper) Reached(h keyspace.Head) {
 	if tokenBirth(&h) != 0 {
-		moveHorizon(k.x)
+		reprieve(k.x, h)
 	}
 }
 

@@ -1,6 +1,8 @@
 package conn
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -78,6 +80,9 @@ func TestAWriteInDoubtOutlastsALongStall(t *testing.T) {
 		for _, applies := range []bool{false, true} {
 			reply, count := inDoubt(t, write, applies, func(w *world) {
 				w.run(20 * time.Minute)
+				for id := range cluster.ShardID(shards) {
+					w.Shard(id).Skew += 2 * command.LongestDoubt // in which the shards do not serve
+				}
 				w.sweepFor(30 * time.Second) // the shards serve before the gateway knows
 			})
 			if reply != want || count != "$1" {
@@ -87,30 +92,86 @@ func TestAWriteInDoubtOutlastsALongStall(t *testing.T) {
 	}
 }
 
+// sweepAhead has the shards serve and sweep for some time, in which none passes for the gateway.
+func (w *world) sweepAhead(d, step time.Duration) {
+	for range d / step {
+		w.sweep()
+		for id := range cluster.ShardID(shards) {
+			w.Shard(id).Skew += step
+		}
+	}
+}
+
+func (w *world) splitOften(key string) {
+	for range 4 {
+		w.Split(cluster.Hash([]byte(key)))
+	}
+}
+
 // The shards go on meanwhile. For a gateway that is suspended, no time passes.
+func TestAWriteInDoubtOutlastsItsGatewaysAbsence(t *testing.T) {
+	for write, want := range doubts {
+		for name, away := range map[string]func(*world){
+			"cut off":               func(w *world) { w.sweepFor(10 * time.Minute) },
+			"cut off before splits": func(w *world) { w.sweepFor(10 * time.Minute); w.splitOften("rq:n") },
+			"suspended":             func(w *world) { w.sweepAhead(command.LongestDoubt-time.Hour, time.Minute) },
+		} {
+			for _, applies := range []bool{false, true} {
+				if reply, count := inDoubt(t, write, applies, away); reply != want || count != "$1" {
+					t.Errorf("%s of a gateway that was %s got %s, and the count is %s. Its first try applied: %t", write, name, reply, count, applies)
+				}
+			}
+		}
+	}
+}
+
 func TestAWriteWhoseTokenWasSweptIsNotRepeated(t *testing.T) {
 	for write := range doubts {
 		for name, away := range map[string]func(*world){
-			"cut off": func(w *world) { w.sweepFor(10 * time.Minute) },
-			"cut off before splits": func(w *world) {
-				w.sweepFor(10 * time.Minute)
-				for range 4 {
-					w.Split(cluster.Hash([]byte("rq:n")))
-				}
-			},
-			"suspended": func(w *world) {
-				for range 10 {
-					w.sweep()
-					for id := range cluster.ShardID(shards) {
-						w.Shard(id).Skew += time.Minute
-					}
-				}
-			},
+			"away":               func(w *world) { w.sweepAhead(2*command.LongestDoubt, time.Hour) },
+			"away before splits": func(w *world) { w.sweepAhead(2*command.LongestDoubt, time.Hour); w.splitOften("rq:n") },
 		} {
 			if reply, count := inDoubt(t, write, true, away); !strings.HasPrefix(reply, "-UNKNOWN") || count != "$1" {
 				t.Errorf("%s of a gateway that was %s got %s, and the count is %s", write, name, reply, count)
 			}
 		}
+	}
+}
+
+func TestATokenInDoubtOutlastsItsGatewaysReportsAndKeepsNoOther(t *testing.T) {
+	for _, stuck := range []int{1, mostOpen + 10} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			var healed, applied atomic.Bool
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if healed.Load() || !strings.Contains(string(call.Body), "stuck") {
+					return apply()
+				}
+				if !applied.Swap(true) {
+					apply()
+				}
+				return router.Result{Err: &router.Error{Outcome: router.ErrUnknown, Reason: "away"}}
+			}
+			s, other := w.dial(), w.dial()
+			s.send(slices.Repeat([]string{"incr rq:{t}stuck"}, stuck)...)
+			w.run(time.Second)
+			shard := w.Shard(w.Map().ShardOf(cluster.Hash([]byte("{t}"))))
+			before := shard.Bytes
+			for range 100 {
+				other.ask("incr rq:{t}other")
+			}
+			added := shard.Bytes - before
+			w.sweepFor(10 * time.Minute)
+			if left := shard.Bytes - before; stuck == 1 && left > added/20 {
+				t.Errorf("%d of the other tokens' %d bytes are left", left, added)
+			}
+			healed.Store(true)
+			w.run(time.Minute)
+			if count := other.ask("get rq:{t}stuck"); len(s.replies) != stuck || s.replies[0].Int != 1 || count != fmt.Sprint("$", stuck) {
+				t.Errorf("%d writes got %.100s, and the count is %s", stuck, fmt.Sprint(s.replies), count)
+			}
+			w.finish()
+		})
 	}
 }
 

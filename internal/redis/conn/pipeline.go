@@ -58,8 +58,10 @@ type op struct {
 	identity uint64
 	// inTurn is its txn.Request.InTurn.
 	inTurn bool
-	// insured means that it has a hidden token. That may be a datedToken, and hidesToken means that the reply ends with an OK for it.
-	insured, datedToken, hidesToken bool
+	// insured means that it has a hidden token. hidesToken means that the reply ends with an OK for it.
+	insured, hidesToken bool
+	// datedToken is the number of a dated token that was issued for it, or zero.
+	datedToken uint64
 	// recorded means that it is a read which was given a token, and travels as a write.
 	recorded bool
 	// forbidden means that its user has lost a right to it since it came.
@@ -266,6 +268,9 @@ func (p *pipeline) answer(o *op, reply []byte) {
 		p.endVigil()
 	}
 	p.tags.unlink(o)
+	if o.datedToken != 0 {
+		p.shared.tokens.settle(o.datedToken)
+	}
 	if o.identity != 0 && !hasCode(reply, notApplied) {
 		p.volley.exposed = true
 	}

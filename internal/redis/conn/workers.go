@@ -36,13 +36,16 @@ func (s *Shared) insure(o *op, args command.Args) command.Args {
 	if s.Backend.Format() >= cluster.Format8 {
 		born = s.Backend.Time()
 	}
-	once := command.HiddenOnce(s.Session, s.tokens.Add(1), born)
+	number := s.tokens.issue(o, born != 0)
+	if born != 0 {
+		o.datedToken = number
+	}
+	once := command.HiddenOnce(s.Session, number, born)
 	insured, addsReply := command.WithToken(args, once, o.others != nil)
 	if insured == nil {
 		return args
 	}
 	o.insured = true
-	o.datedToken = born != 0
 	o.hidesToken = addsReply
 	return insured
 }
@@ -71,7 +74,7 @@ func (p *retrier) recordReads() {
 	}
 	for i := from + 1; i < last; i++ {
 		o := p.ops.At(i)
-		if !o.patient || o.answered() || o.job != nil || o.spans() {
+		if !o.patient || o.answered() || o.datedToken != 0 || o.job != nil || o.spans() {
 			continue
 		}
 		body := command.Rewrite(o.body, func(args command.Args) command.Args { return p.shared.insure(o, args) })
@@ -142,7 +145,7 @@ func (p *retrier) noteTry(o *op, err error, began time.Duration) {
 	switch {
 	case o.insured && o.doubt == nil && errors.Is(err, router.ErrUnknown):
 		o.doubt = &doubt{failure: err, until: began + doubtfulFor}
-		if o.datedToken {
+		if o.datedToken != 0 {
 			o.doubt.until = Never
 		}
 	case routed && cause.Full: // which would take a pop, but not its token
