@@ -8,16 +8,17 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
+// MaxRecordsBytes bounds a change's Records, so that it fits one reply. A request that changes more is Lost.
+const MaxRecordsBytes = 18 << 20
+
 // Change is all that one request did in one shard.
 type Change struct {
 	Shard cluster.ShardID
-	// Number counts the shard's changes from one, with none left out.
+	// Number rises by one with each change of the shard. It leaps where the shard's feed begins, or begins again.
 	Number uint64
-	// BornAfter is set in the first change of a shard that a split has made. It is the Number of the parent's last change before that split.
-	BornAfter uint64
 	// Index is that of its log entry. For one hash it rises through splits and recoveries, so it says whether a backup has the change.
 	Index uint64
-	// Date is its entry's.
+	// Date is when its leader evaluated it.
 	Date cluster.Millis
 	// Part is nil unless the request was a transaction across shards.
 	Part *Part
@@ -27,34 +28,43 @@ type Change struct {
 
 // Part ties a change to the others of its transaction.
 type Part struct {
-	ID wire.TxnID
-	// LockedAfter is the Number of the shard's last change when the transaction took its locks there.
-	LockedAfter uint64
-	// Shards has every shard with a part. Only the part in the transaction's home lists them.
-	Shards []cluster.ShardID
+	ID   wire.TxnID
+	Home cluster.ShardID
+	// LockedAt is the log entry in which the transaction took its last lock in this shard.
+	// No change in a later entry, and before this part, has touched any of its keys.
+	LockedAt uint64
+	// Others has the other shards with a part. Only the part in the home lists them.
+	Others []cluster.ShardID
 }
 
 // Append encodes the change.
 func (c *Change) Append(dst []byte) []byte {
-	dst = codec.AppendUints(dst, uint64(c.Shard), c.Number, c.BornAfter, c.Index, uint64(c.Date), codec.Flag(c.Part != nil))
+	return append(c.AppendHeader(dst, len(c.Records)), c.Records...)
+}
+
+// AppendHeader encodes all of a change but its records, which have some length and must follow.
+func (c *Change) AppendHeader(dst []byte, recordsLen int) []byte {
+	dst = codec.AppendUints(dst, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), codec.Flag(c.Part != nil))
 	if p := c.Part; p != nil {
-		dst = codec.AppendUints(dst, p.ID.Session, p.ID.Number, p.LockedAfter, uint64(len(p.Shards)))
-		for _, shard := range p.Shards {
+		dst = codec.AppendUints(dst, p.ID.Session, p.ID.Number, uint64(p.Home), p.LockedAt, uint64(len(p.Others)))
+		for _, shard := range p.Others {
 			dst = codec.AppendUints(dst, uint64(shard))
 		}
 	}
-	return codec.AppendBytes(dst, c.Records)
+	return codec.AppendUints(dst, uint64(recordsLen))
 }
 
 // Read takes a change off a reader. Its records are part of the reader's buffer.
 func Read(r *codec.Reader) Change {
-	c := Change{Shard: cluster.ShardID(r.Uint()), Number: r.Uint(), BornAfter: r.Uint(), Index: r.Uint(), Date: cluster.Millis(r.Uint())}
+	c := Change{Shard: cluster.ShardID(r.Uint()), Number: r.Uint(), Index: r.Uint(), Date: cluster.Millis(r.Uint())}
 	if r.Bool() {
-		c.Part = &Part{ID: wire.TxnID{Session: r.Uint(), Number: r.Uint()}, LockedAfter: r.Uint()}
+		c.Part = &Part{ID: readTxnID(r), Home: cluster.ShardID(r.Uint()), LockedAt: r.Uint()}
 		for range r.Count(1) {
-			c.Part.Shards = append(c.Part.Shards, cluster.ShardID(r.Uint()))
+			c.Part.Others = append(c.Part.Others, cluster.ShardID(r.Uint()))
 		}
 	}
 	c.Records = r.Bytes()
 	return c
 }
+
+func readTxnID(r *codec.Reader) wire.TxnID { return wire.TxnID{Session: r.Uint(), Number: r.Uint()} }

@@ -14,20 +14,23 @@ type Kind uint8
 const (
 	// Entire has a key, a loaded script or a token, as a backup's entry. A large key takes several records in a row.
 	Entire Kind = 1
-	// Edited has Redis commands that turn a collection's last value into its new one. They depend on no clock or chance.
+	// Edited has Redis commands that turn a collection's last value into its new one, or none if only its expiry
+	// has changed. They depend on no clock or chance.
 	Edited Kind = 2
 	// Deleted and Expired have nothing.
 	Deleted Kind = 3
 	Expired Kind = 4
-	// Renamed has the database, in one byte, and the key whose value has moved here. Both keys have one hash.
+	// Renamed has the database, in one byte, and the key whose value has moved here with its expiry. Both keys have one hash.
 	Renamed Kind = 5
-	// Doubted has nothing, and no key: a restore has put the shard's tokens in doubt.
-	Doubted Kind = 6
+	// Lost has a reason, in words, why the request's changes could not be told. It has no key, and it makes a gap.
+	Lost Kind = 6
 )
 
 // Record is what a change did to one key.
 type Record struct {
 	Kind Kind
+	// Type is the kind of the key's entries in a backup. It is zero for a key that is gone.
+	Type uint8
 	// Hash is the key's. It is stored, since a token's does not follow from its name.
 	Hash uint64
 	DB   uint8
@@ -39,8 +42,18 @@ type Record struct {
 
 // AppendRecord adds a record to a change's Records.
 func AppendRecord(dst []byte, r *Record) []byte {
-	dst = codec.AppendUints(dst, uint64(r.Kind), uint64(r.DB), r.Hash, uint64(r.Expiry))
-	return codec.AppendBytes(codec.AppendBytes(dst, r.Key), r.Body)
+	return append(BeginRecord(dst, r, len(r.Body)), r.Body...)
+}
+
+// BeginRecord adds all of a record but its body, which has some length and must follow.
+func BeginRecord(dst []byte, r *Record, bodyLen int) []byte {
+	dst = codec.AppendUints(dst, uint64(r.Kind), uint64(r.Type), uint64(r.DB), r.Hash, uint64(r.Expiry))
+	return codec.AppendUints(codec.AppendBytes(dst, r.Key), uint64(bodyLen))
+}
+
+// AppendLost adds a record that is Lost, at any of its shard's hashes.
+func AppendLost(dst []byte, hash uint64, why string) []byte {
+	return AppendRecord(dst, &Record{Kind: Lost, Hash: hash, Body: []byte(why)})
 }
 
 // EachRecord visits a change's records in order. Their slices are parts of c.Records.
@@ -48,12 +61,15 @@ func AppendRecord(dst []byte, r *Record) []byte {
 func (c *Change) EachRecord(visit func(*Record) error) error {
 	var record Record
 	for r := codec.NewReader(c.Records); r.More(); {
-		kind, db := r.Uint(), r.Uint()
-		record = Record{Kind: Kind(kind), DB: uint8(db), Hash: r.Uint(), Expiry: cluster.Millis(r.Uint()), Key: r.Bytes(), Body: r.Bytes()}
+		kind := r.Uint()
+		record = Record{
+			Kind: Kind(kind), Type: uint8(r.Uint()), DB: uint8(r.Uint()), Hash: r.Uint(),
+			Expiry: cluster.Millis(r.Uint()), Key: r.Bytes(), Body: r.Bytes(),
+		}
 		if err := r.Err(); err != nil {
 			return fmt.Errorf("change %d of shard %d: %w", c.Number, c.Shard, err)
 		}
-		if kind < uint64(Entire) || kind > uint64(Doubted) {
+		if kind < uint64(Entire) || kind > uint64(Lost) {
 			return fmt.Errorf("change %d of shard %d has a record of kind %d: use a newer release", c.Number, c.Shard, kind)
 		}
 		if err := visit(&record); err != nil {
@@ -61,4 +77,15 @@ func (c *Change) EachRecord(visit func(*Record) error) error {
 		}
 	}
 	return nil
+}
+
+// WhyLost returns the reason of a change that is Lost, which is then its only record, and otherwise nothing.
+func (c *Change) WhyLost() (why string) {
+	if len(c.Records) > 0 && Kind(c.Records[0]) == Lost {
+		_ = c.EachRecord(func(r *Record) error { // whoever decodes the records reports any that are malformed
+			why = string(r.Body)
+			return nil
+		})
+	}
+	return why
 }

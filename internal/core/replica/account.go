@@ -55,7 +55,7 @@ func (a *account) update() {
 // measure notes the size and load, and has them reported if they have changed much.
 func (a *account) measure(elapsed time.Duration) {
 	a.measured += (float64(a.l.serving.TakeRequests())/elapsed.Seconds() - a.measured) / 2
-	bytes := a.r.state.Ledger.Bytes
+	bytes := a.r.state.Ledger.KeyBytes()
 	if math.Abs(a.measured-a.load) > 2+a.load/4 || math.Abs(float64(bytes-a.bytes)) > 1024+float64(a.bytes)/20 {
 		a.r.host.noteChange(a.r)
 	}
@@ -63,7 +63,7 @@ func (a *account) measure(elapsed time.Duration) {
 
 func (a *account) report() wire.ShardReport {
 	a.update()
-	a.bytes, a.load = a.r.state.Ledger.Bytes, a.measured
+	a.bytes, a.load = a.r.state.Ledger.KeyBytes(), a.measured
 	report := wire.ShardReport{Shard: a.r.shard, Term: a.l.term, Config: *a.l.config(), Service: a.service, Bytes: a.bytes, Load: a.load}
 	for i := range a.l.replication.Followers {
 		if a.behind.Has(i) {

@@ -45,6 +45,9 @@ func (s *stage) findLeader() {
 // carryAt writes and reads a large value over limited links. It must cross each link once,
 // make nobody look dead, and keep no other shard waiting.
 func (s *stage) carryAt(rate int) {
+	if s.feeds { // a shipper would fetch it too
+		return
+	}
 	s.rest()
 	if !s.await(15*time.Second, func() bool { return !s.liveMachineIsSilent() }) {
 		fail("a live machine is still taken for dead after the faults", "")

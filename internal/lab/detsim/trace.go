@@ -138,7 +138,7 @@ func (w *world) traceFrame(from, to *host, f *wire.Frame, remark string) {
 
 // logger turns a node's own log into lines of the trace.
 func (w *world) logger(h *host) *slog.Logger {
-	if w.trace.To == nil {
+	if w.trace.To == nil && !w.feeds {
 		return slog.New(slog.DiscardHandler)
 	}
 	return slog.New(slog.NewTextHandler(logWriter{w, h}, &slog.HandlerOptions{
@@ -160,6 +160,7 @@ type logWriter struct {
 var shardAttr = regexp.MustCompile(` shard=(\d+)`)
 
 func (l logWriter) Write(line []byte) (int, error) {
+	l.w.reachedIf(strings.Contains(string(line), "the feed will have a gap"), backlogDropped)
 	shard := noShard
 	if match := shardAttr.FindSubmatch(line); match != nil {
 		number, _ := strconv.ParseUint(string(match[1]), 10, 32)

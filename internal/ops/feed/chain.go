@@ -46,7 +46,10 @@ func At(place Place, number uint64) *Chain {
 	return c
 }
 
-func (c *Chain) name() string { return fmt.Sprintf("feed/%016d", c.next) }
+func (c *Chain) name() string { return Name(c.next) }
+
+// Next returns the number of the segment that it would read or write.
+func (c *Chain) Next() uint64 { return c.next }
 
 func (c *Chain) pass(h *Header, sum digest) {
 	c.next++
@@ -67,37 +70,68 @@ func (c *Chain) Read(ctx context.Context, hashes cluster.HashRange) (*Segment, e
 	return s, nil
 }
 
+// ReadHeader is Read without the changes, which it does not fetch.
+func (c *Chain) ReadHeader(ctx context.Context) (*Header, error) {
+	x, sum, err := c.readIndex(ctx)
+	if err == nil && !c.continuesWith(&x) {
+		err = ErrForked
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", c.name(), err)
+	}
+	c.pass(&x.Header, sum)
+	return &x.Header, nil
+}
+
+func (c *Chain) readIndex(ctx context.Context) (x index, sum digest, err error) {
+	err = c.open(ctx, func(file io.Reader) error {
+		start, err := readIndexBytes(file)
+		if err == nil {
+			x, sum, _, err = decodeIndex(start)
+		}
+		return err
+	})
+	return x, sum, err
+}
+
+func (c *Chain) continuesWith(x *index) bool {
+	return x.Number == c.next && (c.previous == nil || x.Previous == *c.previous)
+}
+
 func (c *Chain) read(ctx context.Context, hashes cluster.HashRange) (*Segment, digest, error) {
-	file, err := c.fetch(ctx)
+	var file bytes.Buffer
+	err := c.open(ctx, func(in io.Reader) error {
+		_, err := io.Copy(&file, in)
+		return err
+	})
 	if err != nil {
 		return nil, digest{}, err
 	}
-	x, sum, blocks, err := decodeIndex(file)
+	x, sum, blocks, err := decodeIndex(file.Bytes())
 	if err != nil {
 		return nil, sum, err
 	}
-	if x.Number != c.next || (c.previous != nil && x.Previous != *c.previous) {
+	if !c.continuesWith(&x) {
 		return nil, sum, ErrForked
 	}
 	steps, err := decodeSteps(&x, blocks, hashes)
 	return &Segment{x.Header, steps}, sum, err
 }
 
-func (c *Chain) fetch(ctx context.Context) ([]byte, error) {
-	in, err := c.place.Open(ctx, c.name())
+func (c *Chain) open(ctx context.Context, read func(io.Reader) error) error {
+	file, err := c.place.Open(ctx, c.name())
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotYet
+		return ErrNotYet
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer in.Close()
-	var file bytes.Buffer
-	_, err = io.Copy(&file, in)
-	return file.Bytes(), err
+	defer file.Close()
+	return read(file)
 }
 
-// Write numbers a segment, and makes it the next. After ErrTaken, or a failure that may have stored it all the same, Read tells what is there.
+// Write numbers a segment, and makes it the next. After ErrTaken, Read tells what is there.
+// After any other failure it may be given the same segment again, whether or not that was stored.
 func (c *Chain) Write(ctx context.Context, s *Segment) error {
 	if c.ended {
 		return ErrEnded
@@ -111,11 +145,27 @@ func (c *Chain) Write(ctx context.Context, s *Segment) error {
 		err = c.place.Create(ctx, c.name(), bytes.NewReader(file))
 	}
 	if errors.Is(err, fs.ErrExist) {
-		err = ErrTaken
+		var found digest
+		_, found, err = c.readIndex(ctx)
+		if err == nil && found != sum {
+			err = ErrTaken
+		}
+	}
+	if err == nil {
+		err = c.checkUnpruned(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", c.name(), err)
 	}
 	c.pass(&s.Header, sum)
 	return nil
+}
+
+// checkUnpruned stops a writer that has been away for so long that another's segment with its number has been pruned.
+func (c *Chain) checkUnpruned(ctx context.Context) error {
+	first, err := First(ctx, c.place)
+	if err == nil && c.next < first {
+		return ErrTaken
+	}
+	return err
 }

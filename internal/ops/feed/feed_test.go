@@ -31,22 +31,23 @@ func must(t testing.TB, err error) {
 // sample has every field and every kind of record.
 func sample() *Segment {
 	var records []byte
-	for kind := change.Entire; kind <= change.Doubted; kind++ {
+	for kind := change.Entire; kind <= change.Lost; kind++ {
 		records = change.AppendRecord(records, &change.Record{
-			Kind: kind, Hash: uint64(kind) << 60, DB: uint8(kind), Key: []byte("cart:\xff"), Expiry: 1_800_000_060_000, Body: []byte("body"),
+			Kind: kind, Type: 2, Hash: uint64(kind) << 60, DB: uint8(kind), Key: []byte("cart:\xff"), Expiry: 1_800_000_060_000, Body: []byte("body"),
 		})
 	}
 	id := wire.TxnID{Session: 1 << 63, Number: 7}
 	return &Segment{
 		Header{
-			Number: 1, Cluster: 42, Through: 1_800_000_000_000, Cursors: map[cluster.ShardID]uint64{3: 8, 4: 77}, CursorsIn: 1, End: true,
-			Gaps: []Gap{{Step: 1, Hashes: cluster.HashRange{First: 5, Last: 1 << 63}, Since: 1_799_999_000_000, Why: "the shard was recovered"}},
+			Number: 1, Cluster: 42, Through: 1_800_000_000_000, Latest: 1_799_999_999_501,
+			Cursors: map[cluster.ShardID]Cursor{3: {Number: 10}, 4: {Number: 77, Ahead: []uint64{79}}}, CursorsIn: 1, GapIn: 1, End: true,
+			Gaps: []Gap{{Hashes: cluster.HashRange{First: 5, Last: 1 << 63}, Since: 1_799_999_000_000, Until: 1_799_999_001_000, Why: "the shard was recovered"}},
 		},
 		[]Step{
 			{{Shard: 3, Number: 9, Index: 100, Date: 1_799_999_999_000, Records: records}},
 			{
-				{Shard: 3, Number: 10, Index: 104, Date: 1_799_999_999_500, Part: &change.Part{ID: id, LockedAfter: 9, Shards: []cluster.ShardID{3, 200_000}}, Records: records},
-				{Shard: 200_000, Number: 1, BornAfter: 77, Index: 55, Date: 1_799_999_999_501, Part: &change.Part{ID: id, LockedAfter: 0}, Records: []byte{}},
+				{Shard: 3, Number: 10, Index: 104, Date: 1_799_999_999_500, Part: &change.Part{ID: id, Home: 3, LockedAt: 102, Others: []cluster.ShardID{200_000}}, Records: records},
+				{Shard: 200_000, Number: 1, Index: 55, Date: 1_799_999_999_501, Part: &change.Part{ID: id, Home: 3, LockedAt: 54}, Records: []byte{}},
 			},
 		},
 	}
@@ -97,7 +98,7 @@ func TestNoDamagedOrCutFileIsRead(t *testing.T) {
 }
 
 func TestAnUnknownKindOfRecordIsNotPassedOver(t *testing.T) {
-	c := change.Change{Records: change.AppendRecord(nil, &change.Record{Kind: change.Doubted + 1})}
+	c := change.Change{Records: change.AppendRecord(nil, &change.Record{Kind: change.Lost + 1})}
 	if err := c.EachRecord(func(*change.Record) error { return nil }); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("got %v", err)
 	}

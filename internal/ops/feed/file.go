@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"slices"
 
@@ -133,6 +135,18 @@ func encode(s *Segment, previous digest) ([]byte, digest, error) {
 	sum := sha256.Sum256(encoded)
 	head := append(codec.AppendBytes([]byte(magic), encoded), sum[:]...)
 	return slices.Concat(append([][]byte{head}, frames...)...), sum, err
+}
+
+// readIndexBytes reads as much of a file as decodeIndex needs, or all of a damaged one that is shorter.
+func readIndexBytes(file io.Reader) ([]byte, error) {
+	var start bytes.Buffer
+	_, err := io.Copy(&start, io.LimitReader(file, int64(len(magic)+binary.MaxVarintLen64)))
+	if err != nil {
+		return nil, err
+	}
+	length, _ := binary.Uvarint(start.Bytes()[min(len(magic), start.Len()):])
+	_, err = io.Copy(&start, io.LimitReader(file, int64(min(length, MaxSegmentBytes))+sha256.Size))
+	return start.Bytes(), err
 }
 
 // decodeIndex returns a file's index and digest, and the blocks that follow them.

@@ -3,6 +3,9 @@
 package feed
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
@@ -22,22 +25,40 @@ type Header struct {
 	// Number counts the segments from one.
 	Number  uint64
 	Cluster cluster.ID
-	// Through is the date up to which this segment and the earlier ones have every shard's changes.
-	Through cluster.Millis
-	// Cursors has the Number of each shard's last change before this segment. Few segments have them, and CursorsIn names the latest that does.
-	Cursors   map[cluster.ShardID]uint64 `cbor:",omitempty"`
+	// This segment and the earlier ones have every write that was acknowledged before Through, and no change dated after Latest.
+	Through, Latest cluster.Millis
+	// Cursors has where some shards are after this segment: those whose steps do not show that.
+	// CursorsIn names the latest segment that has them all.
+	Cursors   map[cluster.ShardID]Cursor `cbor:",omitempty"`
 	CursorsIn uint64
-	Gaps      []Gap `cbor:",omitempty"`
+	// Gaps stand before the segment's steps. GapIn names the latest segment that has any. The first has one: all that came before the feed.
+	Gaps  []Gap `cbor:",omitempty"`
+	GapIn uint64
 	// End means that the cluster was cut over, so that no segment follows.
 	End bool `cbor:",omitempty"`
 }
 
-// Gap says that changes of some hashes are missing, before one of the segment's steps. Only a later backup makes up for them.
+// Cursor is how far a shard's changes are in the feed: all up to a Number, and some parts of transactions Ahead of that.
+type Cursor struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	Ahead  []uint64
+}
+
+// Gap says that changes of some hashes are missing. Only a backup that begins after its segment makes up for them.
 type Gap struct {
-	Step   int
 	Hashes cluster.HashRange
-	// Since is the date up to which those hashes were whole.
-	Since cluster.Millis
+	// Since is the date up to which those hashes were whole, and Until when the gap was found.
+	Since, Until cluster.Millis
 	// Why is for the operator.
 	Why string
+}
+
+func (g Gap) String() string {
+	return fmt.Sprintf("changes of the hashes %016x-%016x between %s and %s are missing: %s", g.Hashes.First, g.Hashes.Last, Date(g.Since), Date(g.Until), g.Why)
+}
+
+// Date spells a date of the feed as RFC 3339 does.
+func Date(at cluster.Millis) string {
+	return time.UnixMilli(int64(at)).UTC().Format("2006-01-02T15:04:05.000Z")
 }

@@ -114,7 +114,7 @@ func (m *image) compute(x *Request, write bool, replyLimit int, commands []byte,
 	if x.sharing != nil {
 		return ErrMalformed
 	}
-	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Notify: m.notify, Clock: x.Clock, Lane: x.Lane}
+	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Notify: m.notify, Feeding: x.Feeding, Clock: x.Clock, Lane: x.Lane}
 	earliest := m.setTimes()
 	on.Now, on.Lead = m.now, m.lead
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
@@ -163,15 +163,17 @@ func (m *image) command(x *Request, spec *Spec, args Args) (err error) {
 
 // run runs commands on the image, in a call of their own, and appends their replies.
 func (m *image) run(x *Request, on *eval.Call, replyLimit int, commands []byte) (changes []ShardChanges, err error) {
-	defer func(outer *eval.Call) {
-		x.Call = outer
+	defer func(outer *eval.Call, touches []keyspace.Touch) {
+		x.Call, x.Touches = outer, touches
 		x.share(nil)
-	}(x.Call)
+	}(x.Call, x.Touches)
+	x.Touches = nil
 	x.Call, x.Out = on, append(x.Out, shareRan...)
 	x.share(&sharing{image: m, CrossShard: keyspace.CrossShard{ReplyLimit: replyLimit, Image: m}})
 	if err := x.answerEach(commands); err != nil || len(m.misses) > 0 {
 		return nil, err
 	}
+	x.stageEdits(MaxComputedBytes)
 	byShard := map[uint64]*staged{}
 	for i, c := range x.Tx.Changes() {
 		first := m.shardOf(keyspace.RowHash(c.Key)).first

@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 
@@ -21,9 +20,13 @@ type entryWriter struct {
 	weight int
 }
 
+var entryKindOf = [...]EntryKind{
+	keyspace.StringKind: StringEntry, keyspace.HashKind: HashEntry, keyspace.SpilledHash: HashEntry, keyspace.TimedHash: TimedHashEntry,
+	keyspace.SetKind: SetEntry, keyspace.SortedSetKind: SortedSetEntry, keyspace.ListKind: ListEntry, keyspace.StreamKind: StreamEntry,
+}
+
 func newEntryWriter(c *keyspace.Collection, emit func(*Entry) error) *entryWriter {
-	kinds := [...]EntryKind{keyspace.HashKind: HashEntry, keyspace.SpilledHash: HashEntry, keyspace.TimedHash: TimedHashEntry, keyspace.SetKind: SetEntry, keyspace.SortedSetKind: SortedSetEntry, keyspace.ListKind: ListEntry, keyspace.StreamKind: StreamEntry}
-	return &entryWriter{Entry: Entry{Kind: kinds[c.Kind], DB: DB(c.DB), Name: c.Name, Expiry: c.Expiry, Total: c.Len()}, emit: emit}
+	return &entryWriter{Entry: Entry{Kind: entryKindOf[c.Kind], DB: DB(c.DB), Name: c.Name, Expiry: c.Expiry, Total: c.Len()}, emit: emit}
 }
 
 // add takes a member as scan gives it, or a list's element as a name, and copies it.
@@ -113,12 +116,12 @@ func (e *Exporter) Add(key, value []byte) error {
 		return e.addMember(key, value)
 	case h.Class == keyspace.KeyRows:
 		return e.addHead(&h, StringEntry, value)
-	case h.Class == keyspace.SharedRows && len(h.Name) == 2*sha1.Size:
+	case h.IsScript():
 		return e.addHead(&h, ScriptEntry, value)
 	case h.IsToken():
 		h.Name = tokenEntryName(&h)
 		return e.addHead(&h, TokenEntry, value)
-	case h.Class >= keyspace.MemberRows:
+	case h.Class >= keyspace.MemberRows && h.Class != keyspace.FeedRows:
 		return keyspace.ErrBadRow
 	}
 	return nil

@@ -59,7 +59,7 @@ func isHead(row []byte) bool {
 // isBeyondClients reports whether a change is to a row that no client's command writes: those of follows, restores, counts and stored scripts.
 func isBeyondClients(c rows.Change) bool {
 	h := keyspace.ParseHead(c.Key)
-	return h.Class == keyspace.SharedRows || (h.Class == keyspace.StagedRows && (len(h.Name) == 0 || !slices.Contains([]byte{keyspace.OfAlarm, keyspace.OfEvent, keyspace.OfExchange, keyspace.OfToken}, h.Name[0])))
+	return h.Class == keyspace.SharedRows || (h.Class == keyspace.StagedRows && (len(h.Name) == 0 || !slices.Contains([]byte{keyspace.OfAlarm, keyspace.OfEdits, keyspace.OfEvent, keyspace.OfExchange, keyspace.OfToken}, h.Name[0])))
 }
 
 func (s *staged) encode() ([]byte, error) {
@@ -181,12 +181,20 @@ func applyChanges(x *Request, args Args) error {
 		return x.NeedLane(eval.Large)
 	}
 	s.addEffectsTo(x)
+	start := len(x.Tx.Changes())
+	var edits []byte
 	for _, c := range s.changes {
-		if c.Value == nil {
+		switch {
+		case c.Value == nil:
 			x.Tx.Delete(c.Key)
-		} else if !(events{x}).unstage(c) {
+		case isStagedEdits(c):
+			edits = append(edits, c.Value...)
+		case !(events{x}).unstage(c):
 			x.Tx.Put(c.Key, c.Value)
 		}
+	}
+	if x.Feeding {
+		x.touchCommitted(start, edits)
 	}
 	return x.OK()
 }

@@ -43,6 +43,8 @@ func (id streamID) appendReply(dst []byte) []byte {
 	return resp.AppendBulk(dst, id.appendText(text[:0]))
 }
 
+func (id streamID) text() []byte { return id.appendText(nil) }
+
 func readID(r *codec.Reader) streamID { return streamID{r.Uint(), r.Uint()} }
 
 // appendSortable appends a number so that a lower one sorts first: how many bytes it takes, and those.

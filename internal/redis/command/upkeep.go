@@ -1,6 +1,8 @@
 package command
 
 import (
+	"cmp"
+
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
@@ -22,7 +24,9 @@ func (e *Evaluator) FindGarbage(c *eval.Call, s eval.Search, limit int) eval.Fin
 func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (left []eval.Garbage) {
 	x := e.begin(c)
 	defer survive(x, &c.Err)
-	return x.RemoveGarbage(housekeeper{x}, all, limit)
+	left = x.RemoveGarbage(housekeeper{x}, all, limit)
+	c.Err = cmp.Or(c.Err, x.capture())
+	return left
 }
 
 // Divide implements eval.Evaluator.

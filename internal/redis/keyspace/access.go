@@ -52,6 +52,9 @@ type Access struct {
 
 	// Scratch is a buffer for a payload that is about to be saved. Commit overwrites it.
 	Scratch []byte
+	// Touches has the request's changes of heads, in order, while the call is Feeding.
+	Touches   []Touch
+	editBytes int
 
 	// counter is the lane in whose row of counts the request adds its keys.
 	counter eval.Lane
@@ -68,6 +71,8 @@ func (x *Access) Begin(c *eval.Call) {
 	x.Call, x.Out, x.Work, x.Held, x.spills, x.Refused, x.CrossShard = c, x.Out[:0], 0, 0, 0, nil, nil
 	x.counter, x.Admitted = max(c.Lane, eval.Light), false
 	x.nodes.recall(0)
+	x.ForgetTouches(0)
+	x.editBytes = 0
 }
 
 // Loan is the memory that a request held at some point.
@@ -148,15 +153,19 @@ func (x *Access) Holding(size int) error {
 type Savepoint struct {
 	// Changes and Out are how many rows had changed, and how long the reply was.
 	Changes, Out int
+	touches      int
 	effects      eval.Effects
 }
 
 // Savepoint returns the point that the request has reached.
-func (x *Access) Savepoint() Savepoint { return Savepoint{len(x.Tx.Changes()), len(x.Out), x.Effects} }
+func (x *Access) Savepoint() Savepoint {
+	return Savepoint{len(x.Tx.Changes()), len(x.Out), len(x.Touches), x.Effects}
+}
 
 // Undo takes back the changes, effects and reply that came after a savepoint.
 func (x *Access) Undo(m Savepoint) {
 	x.Tx.Rollback(m.Changes)
+	x.ForgetTouches(m.touches)
 	// An error, too, can reveal that a key has expired.
 	m.effects.Expired = x.Expired
 	x.Effects, x.Out = m.effects, x.Out[:m.Out]

@@ -166,6 +166,9 @@ type Collection struct {
 	// Browsing means that nothing will be changed, so searches need not keep every node that they load.
 	Browsing bool
 	loaded   int // the memory of those nodes
+	// noting means that the feed needs edits. Raw means that the order has been changed since the last Tell.
+	noting, raw bool
+	edits       Edits
 }
 
 // Open loads a key that must be of a family, or absent.
@@ -198,6 +201,7 @@ func (x *Access) CollectionOf(h *Head, family Kind) *Collection {
 	var ok bool
 	c.Shape, ok = c.DecodeShape()
 	c.Damaged = !ok
+	c.noting = x.Feeding && c.Class == KeyRows && c.ID != (OwnerID{})
 	if c.Class == KeyRows && family == HashKind && x.HasExpired(c.Due) {
 		c.lapsed = c.Rank(func(item []byte) bool { return ScoreOf(item) <= Score(x.Now) })
 		// The request relies on the last that has expired, and on the first that has not.
@@ -235,6 +239,7 @@ func (c *Collection) Clear() {
 		c.x.discard(c.Hash, &c.Shape)
 	}
 	c.Shape, c.top, c.lapsed, c.Changed = Shape{}, nil, 0, true
+	c.noting = false
 }
 
 // Err says why what was read of the collection is not whole. Loops stop early at
@@ -261,6 +266,7 @@ func (c *Collection) Commit() error {
 	switch {
 	case c.Exists():
 		c.x.Save(&c.Head)
+		c.handOverEdits()
 	case c.Stored.Kind == Absent:
 		c.x.discard(c.Hash, &c.Shape)
 	case c.ID == c.Stored.owner():
@@ -337,6 +343,7 @@ func (c *Collection) copyLiveFields(to *Head) {
 
 // CopyTo makes the collection that of another key, with a copy of its rows. The first stay with their key.
 func (c *Collection) CopyTo(to *Head) {
+	c.noting = false
 	if c.Changed = true; c.AllRows() == 0 {
 		c.Head, c.ID = *to, OwnerID{}
 		return

@@ -9,9 +9,11 @@ const (
 // Push adds an element at one end of a list. It keeps the element until Commit.
 func (c *Collection) Push(element []byte, atRight bool) {
 	if atRight {
-		c.Insert(c.Ordered(), element)
+		c.note("rpush", element)
+		c.insert(c.Ordered(), element)
 	} else {
-		c.Insert(0, element)
+		c.note("lpush", element)
+		c.insert(0, element)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -22,6 +23,8 @@ const (
 	ScriptRows        = SharedRows
 	GarbageRows Class = 3 // a head that stands for a deleted collection's rows; see sweep.go
 	MemberRows  Class = 4 // part of a collection, named by its OwnerID and more
+	// FeedRows are the shard's unshipped changes, which no request reads or writes.
+	FeedRows Class = eval.FeedRows
 
 	// NameOffset is where the name starts in a row's key.
 	NameOffset = cluster.RowPrefixLen + 1
@@ -312,6 +315,9 @@ func (x *Access) RemoveHead(h *Head) {
 
 // settle notes that a head's row now matches it. Every change of a key ends here.
 func (x *Access) settle(h *Head, size int) {
+	if x.Feeding {
+		x.noteTouch(h) // while its row is the last change
+	}
 	if h.Class == KeyRows {
 		keyCounts{x}.add(h.DB, int64(codec.Flag(h.Exists()))-int64(codec.Flag(h.Stored.Kind != Absent)))
 		x.noteResize(h, size)
@@ -358,5 +364,8 @@ func (x *Access) SaveUntil(h *Head, expiry cluster.Millis) {
 func (x *Access) Transfer(from, to *Head) {
 	to.Record = from.Record
 	x.Save(to)
+	if t := x.lastTouch(to); t != nil {
+		t.From = from.AppendKey(nil)
+	}
 	x.RemoveHead(from)
 }

@@ -216,6 +216,9 @@ func (c *Collection) Set(name, value []byte) (added bool, err error) {
 	if c.hasLapsed(name) {
 		c.Drop(name)
 	}
+	if c.noting {
+		c.noteValue(name, value)
+	}
 	if c.rows[valuePart] == 0 {
 		_, start, end := c.findInline(name)
 		if len(c.Inline)-(end-start)+entryLen(name)+entryLen(value) <= InlineBytes {
@@ -262,7 +265,8 @@ func (c *Collection) Drop(name []byte) bool {
 		_, start, end := c.findInline(name)
 		c.spliceInline(start, end)
 	}
-	c.Unscore(name)
+	c.unscore(name)
+	c.noteRemoval(name)
 	c.Changed = true
 	return true
 }
@@ -274,6 +278,7 @@ func (c *Collection) UnsetDrawn(name []byte) {
 		return
 	}
 	c.deleteRow(valuePart, name, 0)
+	c.noteRemoval(name)
 	c.Changed = true
 }
 

@@ -87,15 +87,18 @@ func (c *Collection) SetScore(name []byte, s Score) error {
 			return nil
 		}
 		at := c.RankOf(old.Item(name))
-		c.Cut(at, at+1)
+		c.cut(at, at+1)
 		oldLen = ScoreLen
 	} else if c.HasDetached() {
 		if _, stored := c.getRow(scorePart, name); stored {
 			oldLen = ScoreLen
 		}
 	}
+	if c.noting {
+		c.noteScore(name, s)
+	}
 	item := s.Item(name)
-	c.Insert(c.RankOf(item), item)
+	c.insert(c.RankOf(item), item)
 	switch {
 	case c.rows[scorePart] > 0:
 		c.putRow(scorePart, name, item[:ScoreLen], oldLen)
@@ -109,10 +112,20 @@ func (c *Collection) SetScore(name []byte, s Score) error {
 
 // Unscore takes a name out of the order, and reports whether it was there.
 func (c *Collection) Unscore(name []byte) bool {
+	was := c.unscore(name)
+	if was && c.noting && c.Family == SortedSetKind {
+		c.noteRemoval(name)
+	} else if was && c.noting {
+		c.note("hpersist", []byte("fields"), Number(1), name)
+	}
+	return was
+}
+
+func (c *Collection) unscore(name []byte) bool {
 	old, ok := c.Score(name)
 	if ok {
 		at := c.RankOf(old.Item(name))
-		if c.Cut(at, at+1); c.rows[scorePart] > 0 {
+		if c.cut(at, at+1); c.rows[scorePart] > 0 {
 			c.deleteRow(scorePart, name, ScoreLen)
 		}
 	}
@@ -127,6 +140,8 @@ func (c *Collection) RemoveRanks(lo, hi int) {
 	case hi-lo == c.Ordered():
 		c.Clear()
 		return
+	case c.noting:
+		c.noteRanks(lo, hi)
 	}
 	switch large := c.isLarge(lo, hi); {
 	case large && c.RebuildFrom(RankRange{0, lo}, RankRange{hi, c.Ordered()}):
@@ -142,7 +157,7 @@ func (c *Collection) RemoveRanks(lo, hi int) {
 			return // and commit will fail
 		}
 	}
-	c.Cut(lo, hi)
+	c.cut(lo, hi)
 }
 
 // isLarge reports whether a range is too much to remove member by member. Each deleted score has its member's name in its key.

@@ -207,6 +207,7 @@ func (s *sweeper) removeMembers(h *Head) (done bool) {
 		return true
 	}
 	s.x.PutHead(&c.Head)
+	c.handOverEdits()
 	return done
 }
 

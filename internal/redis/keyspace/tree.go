@@ -260,8 +260,7 @@ func (c *Collection) At(rank int) (found []byte) {
 	return found
 }
 
-// Insert puts an item before the one at a rank, or at the end. It keeps the item until commit.
-func (c *Collection) Insert(rank int, data []byte) {
+func (c *Collection) insert(rank int, data []byte) {
 	total := c.Ordered()
 	if c.top == nil {
 		c.top = &node{}
@@ -287,8 +286,9 @@ func (c *Collection) insertUnder(n *node, rank int, data []byte) {
 	c.split(n, i)
 }
 
-// Overwrite replaces an item that Seek has found. It keeps the new one until commit.
+// Overwrite replaces an item that Seek has found. It keeps the new one until commit. See Tell.
 func (c *Collection) Overwrite(rank int, data []byte) {
+	c.raw = true
 	c.x.Work++
 	c.overwriteUnder(c.top, rank, data)
 	c.mendRoot()
@@ -311,8 +311,7 @@ func (c *Collection) overwriteUnder(n *node, rank int, data []byte) {
 	}
 }
 
-// Cut removes the items from one rank up to another.
-func (c *Collection) Cut(lo, hi int) {
+func (c *Collection) cut(lo, hi int) {
 	if lo < hi && c.Ordered() > 0 {
 		c.x.Work++
 		c.cutUnder(c.top, lo, hi, nil)

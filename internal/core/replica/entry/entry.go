@@ -102,6 +102,10 @@ type Visitor struct {
 	Outbox func(OutboxChange)
 	Door   func(eval.Door)
 	Step   func(*wire.Step)
+	// These are for the feed of changes.
+	Feed     func(id uint64)
+	FeedRow  func(FeedRow)
+	FeedTrim func(FeedTrim)
 }
 
 // ReadChanges visits the items of an entry of changes, which keep parts of its data.
@@ -137,6 +141,12 @@ func ReadChanges(data []byte, visit Visitor) error {
 			give(visit.Place, r.Bytes())
 		case itemStep:
 			give(visit.Step, wire.ReadStep(&r))
+		case itemFeed:
+			give(visit.Feed, r.Uint())
+		case itemFeedRow:
+			give(visit.FeedRow, readFeedRow(&r))
+		case itemFeedTrim:
+			give(visit.FeedTrim, FeedTrim{r.Uint(), int64(r.Uint())})
 		default:
 			r.Fail()
 		}

@@ -14,7 +14,7 @@ func TestTheDoorLastsThroughCopiesAndSplits(t *testing.T) {
 	var l Ledger
 	for i, door := range []eval.Door{eval.Shuts, 0, eval.Opens, 0} {
 		var copied Ledger
-		if _, err := l.apply(&raftpb.Entry{Data: entry.AppendDoor(nil, door)}, nil); err != nil {
+		if _, err := l.apply(&raftpb.Entry{Data: entry.AppendDoor(nil, door)}, nil, nil); err != nil {
 			t.Fatal(err)
 		} else if err := codec.Unmarshal(codec.Marshal(&l), &copied); err != nil {
 			t.Fatal(err)

@@ -16,7 +16,7 @@ func (l *Ledger) Halve(d *entry.Division, index uint64) Ledger {
 	l.Keys, l.Bytes, l.Place = l.Keys-d.Keys, l.Bytes-d.Bytes, nil
 	return Ledger{
 		Time: l.Time, Trails: l.Trails, Told: l.Told, Keys: d.Keys, Bytes: d.Bytes, NextExpiry: l.NextExpiry, Shut: l.Shut,
-		Txns: l.Txns.ForChild(), Outbox: l.Outbox.forChild(index), deleted: index,
+		Txns: l.Txns.ForChild(), Outbox: l.Outbox.forChild(index), Feed: l.Feed.forChild(index), deleted: index,
 	}
 }
 
@@ -46,6 +46,7 @@ func (l *Leader) Halved(index uint64) *Leader {
 	}
 	l.Resign()
 	next := l.shard.Lead(l.office, l.term, index)
+	next.feeding.unneeded = l.feeding.unneeded
 	next.last, next.waiters, next.saved = l.last, writes, l.saved
 	return next
 }

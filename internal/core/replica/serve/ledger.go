@@ -37,6 +37,8 @@ type Ledger struct {
 	Outbox *Outbox `cbor:",omitempty"`
 	// Shut is eval.Call.Shut.
 	Shut bool `cbor:",omitempty"`
+	// Feed is nil until the feed of changes is first on.
+	Feed *Feed `cbor:",omitempty"`
 	// deleted is an index after which no entry has deleted a row.
 	deleted uint64
 }
@@ -53,7 +55,7 @@ func (l *Ledger) Reopen(applied uint64) bool {
 func (l *Ledger) clone() Ledger {
 	c := *l
 	c.Table, c.Txns = l.Clone(), l.Txns.Clone()
-	c.Outbox = l.Outbox.clone()
+	c.Outbox, c.Feed = l.Outbox.clone(), l.Feed.clone()
 	return c
 }
 
@@ -76,8 +78,8 @@ func (l *Ledger) addTotals(e eval.Effects) {
 }
 
 // apply applies an entry of changes, and reports whether it held a client's write.
-// The rows keep parts of the entry.
-func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, err error) {
+// The rows keep parts of the entry. What it has for the feed is left in fed.
+func (l *Ledger) apply(e *raftpb.Entry, fed *feedItems, setRow func(rows.Change)) (write bool, err error) {
 	var unstaged error
 	ended := make([][]byte, 0, 4)
 	err = entry.ReadChanges(e.Data, entry.Visitor{
@@ -95,6 +97,7 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 			if l.Txns, write = l.Txns.Apply(s, e.GetIndex()), true; was.Prepared() && !l.Txns.Get(s.ID).Prepared() {
 				ended = append(ended, was.Body)
 			}
+			l.Feed.noteStep(s, e.GetIndex(), was.Prepared(), l.Txns.Get(s.ID).Prepared())
 		},
 		Staged: func(row entry.StagedRow) {
 			if c, err := row.In(ended); err != nil {
@@ -106,8 +109,11 @@ func (l *Ledger) apply(e *raftpb.Entry, setRow func(rows.Change)) (write bool, e
 		Outbox: func(c entry.OutboxChange) {
 			l.Outbox = l.Outbox.apply(c, e.GetTerm(), e.GetIndex())
 		},
-		Door:  func(d eval.Door) { l.Shut = d.Leaves(l.Shut) },
-		Swept: func(next cluster.Millis) { l.NextExpiry = next },
+		Feed:     func(id uint64) { fed.switches = append(fed.switches, id) },
+		FeedRow:  func(row entry.FeedRow) { fed.rows = append(fed.rows, row) },
+		FeedTrim: func(t entry.FeedTrim) { fed.trims = append(fed.trims, t) },
+		Door:     func(d eval.Door) { l.Shut = d.Leaves(l.Shut) },
+		Swept:    func(next cluster.Millis) { l.NextExpiry = next },
 		Record: func(r dedup.Record) {
 			// A quiet shard keeps its last reply for long, so that must not pin the frame it came in.
 			r.Reply, write = bytes.Clone(r.Reply), true

@@ -35,6 +35,7 @@ func (s *Shard) DivideNow() (division *entry.Division, exact bool) {
 
 // Refill gives a shard that has not started all its rows. It returns the entry that makes the shard's totals agree with them.
 func (s *Shard) Refill(all *rows.Layer) (changes []byte) {
+	s.forgetFeedRows(all)
 	s.recent.Top = all
 	s.ledger.Place = nil
 	written := rows.NewLayer()

@@ -140,6 +140,7 @@ func (l *Leader) logStep(s *wire.Step) {
 	was := l.tip.Txns.Get(s.ID)
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)
 	l.noteLocks(s.Locks)
+	l.noteStep(s, was)
 	if was.Prepared() && !l.tip.Txns.Get(s.ID).Prepared() {
 		l.staging.End()
 	}

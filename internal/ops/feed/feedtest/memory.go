@@ -27,6 +27,19 @@ func (m *Memory) Create(_ context.Context, name string, content io.ReadSeeker) e
 	return nil
 }
 
+// Put implements feed.Store.
+func (m *Memory) Put(_ context.Context, name string, content io.ReadSeeker) error {
+	file, err := io.ReadAll(content)
+	m.Files.Store(name, file)
+	return err
+}
+
+// Delete implements feed.Store.
+func (m *Memory) Delete(_ context.Context, name string) error {
+	m.Files.Delete(name)
+	return nil
+}
+
 // Open implements feed.Place.
 func (m *Memory) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	file, exists := m.Files.Load(name)

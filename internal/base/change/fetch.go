@@ -1,0 +1,93 @@
+package change
+
+import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+)
+
+// fetchTag starts a Fetch and its Page. Commands and the steps of transactions start with other bytes.
+const fetchTag = 0x10
+
+// FeedID tells one place's feed from another's. A cluster ships to one at a time. Zero is none.
+type FeedID uint64
+
+// Fetch is the body of a read, by which a shipper asks a shard's leader for saved changes.
+type Fetch struct {
+	Feed  FeedID
+	Shard cluster.ShardID
+	// After is the Number of the last change that the shipper has. Shipped is the last that the shard need not keep.
+	After, Shipped uint64
+}
+
+// IsFetch reports whether a request's body is a Fetch.
+func IsFetch(body []byte) bool { return len(body) > 0 && body[0] == fetchTag }
+
+// Encode returns the body.
+func (f Fetch) Encode() []byte {
+	return codec.AppendUints(make([]byte, 0, 40), fetchTag, uint64(f.Feed), uint64(f.Shard), f.After, f.Shipped)
+}
+
+// DecodeFetch reads a body. A malformed one asks for no feed.
+func DecodeFetch(body []byte) Fetch {
+	r := codec.NewReader(body[1:])
+	f := Fetch{Feed: FeedID(r.Uint()), Shard: cluster.ShardID(r.Uint()), After: r.Uint(), Shipped: r.Uint()}
+	if r.Err() != nil {
+		return Fetch{}
+	}
+	return f
+}
+
+// Page answers a Fetch. It has changes only if its Feed and Shard are those that were asked for.
+type Page struct {
+	Feed FeedID
+	// Shard is the one that has the hash that was asked. It is a forebear of the wanted one if a recovery has undone a split.
+	Shard cluster.ShardID
+	Depth cluster.Depth
+	// From is the Number before the first change here. If it is not the fetch's After, changes are missing.
+	From uint64
+	// Newborn means that the shard had no change before those here, and that a split made it while the feed was on.
+	Newborn bool
+	// BornAfter is the Number of its parent's last change before that split, or zero.
+	BornAfter uint64
+	// More means that the shard has later changes. Otherwise these end with every write that was acknowledged before
+	// the fetch was sent, and Prepared has the transactions that had locks just then.
+	More     bool
+	Prepared []wire.TxnID
+	// Backlog is the bytes of changes that the shard keeps.
+	Backlog int64
+	Changes []Change
+}
+
+// AppendHeader encodes all of a page but its changes, which follow one after another.
+func (p *Page) AppendHeader(dst []byte) []byte {
+	dst = codec.AppendUints(dst, fetchTag, uint64(p.Feed), uint64(p.Shard), uint64(p.Depth), p.From, codec.Flag(p.Newborn), p.BornAfter)
+	dst = codec.AppendUints(dst, codec.Flag(p.More), uint64(p.Backlog), uint64(len(p.Prepared)))
+	for _, id := range p.Prepared {
+		dst = codec.AppendUints(dst, id.Session, id.Number)
+	}
+	return dst
+}
+
+// DecodePage reads a reply. The changes' records are parts of it.
+func DecodePage(body []byte) (Page, error) {
+	r := codec.NewReader(body)
+	if r.Uint() != fetchTag {
+		r.Fail()
+	}
+	p := Page{
+		Feed: FeedID(r.Uint()), Shard: cluster.ShardID(r.Uint()), Depth: cluster.Depth(r.Uint()), From: r.Uint(),
+		Newborn: r.Bool(), BornAfter: r.Uint(), More: r.Bool(), Backlog: int64(r.Uint()),
+	}
+	for range r.Count(2) {
+		p.Prepared = append(p.Prepared, readTxnID(&r))
+	}
+	for r.More() {
+		c := Read(&r)
+		p.Changes = append(p.Changes, c)
+		if c.Shard != p.Shard || c.Number != p.From+uint64(len(p.Changes)) {
+			r.Fail()
+		}
+	}
+	return p, r.Err()
+}

@@ -1,0 +1,141 @@
+package serve
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"github.com/spotkv/spotkv/internal/core/replica/txns"
+)
+
+// feeding is a leader's work on the feed of changes.
+type feeding struct {
+	// gathered has the changes of the entry being gathered. They are added at its end, behind its rows.
+	gathered []gatheredChange
+	// lastEntry is the last entry that has a change.
+	lastEntry uint64
+	trimming
+}
+
+type gatheredChange struct {
+	eval.Captured
+	part *change.Part
+	// owner is set if the change was made under a transaction's locks.
+	owner []byte
+}
+
+// noteCaptured follows addChanges.
+func (l *Leader) noteCaptured(call *eval.Call) {
+	captured := call.Captured
+	switch {
+	case call.Feed != nil:
+		l.switchFeed(change.FeedID(*call.Feed))
+		return
+	case !l.tip.Feed.on():
+		return
+	case !call.Feeding && len(call.Tx.Changes()) > 0:
+		captured.Records = change.AppendLost(nil, l.shard.hashes.First, "a write had begun before the feed was on")
+	case len(captured.Records) == 0:
+		return
+	}
+	l.feeding.gathered = append(l.feeding.gathered, gatheredChange{Captured: captured, owner: call.Owner})
+	l.batchBytes += len(captured.Records)
+}
+
+// switchFeed logs that a feed begins, or with zero that it ends. No change follows that in the same entry.
+func (l *Leader) switchFeed(id change.FeedID) {
+	if f := l.tip.Feed; (f == nil && id == 0) || (f != nil && f.ID == id) {
+		return
+	}
+	l.feeding.gathered = nil
+	l.tip.Feed = l.tip.Feed.switchTo(id, l.last+1)
+	l.batch = entry.AppendFeed(l.batch, uint64(id))
+	l.ProposeBatch()
+	l.openBatch(l.tip.Time)
+}
+
+// isPart reports whether a step that has ended a transaction's locks has committed one that has parts in other shards.
+func isPart(s *wire.Step, was *txns.Txn, shard cluster.ShardID) bool {
+	committed := !s.Kind.Drops() && s.Kind != wire.Recall
+	return committed && (was.Home != shard || len(was.Shards)+len(s.Shards) > 0)
+}
+
+// noteStep follows the logging of a step, given what the shard had of its transaction before.
+// A part that only read has a change too, since the shipper waits for every part.
+func (l *Leader) noteStep(s *wire.Step, was *txns.Txn) {
+	f := l.tip.Feed
+	if f == nil {
+		return
+	}
+	locked := l.tip.Txns.Get(s.ID).Prepared()
+	if f.on() && was.Prepared() && !locked && isPart(s, was, l.shard.id) {
+		part := &change.Part{ID: s.ID, Home: was.Home, LockedAt: cmp.Or(f.Relocked[s.ID], was.Since)}
+		if was.Home == l.shard.id {
+			part.Others = was.Shards
+		}
+		if was.Home == l.shard.id && s.Kind == wire.Decide {
+			part.Others = slices.Concat(was.Shards, s.Shards)
+		}
+		all := &l.feeding.gathered
+		if n := len(*all); n == 0 || (*all)[n-1].part != nil || !bytes.Equal((*all)[n-1].owner, txns.Owner(s.ID)) {
+			*all = append(*all, gatheredChange{})
+		}
+		(*all)[len(*all)-1].part = part
+	}
+	f.noteStep(s, l.last+1, was.Prepared(), locked)
+}
+
+// appendFeed ends the entry being gathered, which has its rows already.
+func (l *Leader) appendFeed() {
+	if l.tip.Feed == nil {
+		return
+	}
+	l.appendTrim()
+	if len(l.feeding.gathered) == 0 {
+		return
+	}
+	items := &l.front.feedItems
+	l.batchRows.All(func(c rows.Change) bool {
+		items.set = append(items.set, c)
+		return true
+	})
+	date := l.front.time + l.front.lead
+	for i := range l.feeding.gathered {
+		l.appendChange(&l.feeding.gathered[i], date, items.set)
+	}
+	items.reset()
+	clear(l.feeding.gathered)
+	l.feeding.gathered, l.feeding.lastEntry = l.feeding.gathered[:0], l.last+1
+}
+
+// appendChange adds a row of changes to an entry that has set some rows. Its first piece has the Total before it.
+func (l *Leader) appendChange(g *gatheredChange, date cluster.Millis, set []rows.Change) {
+	f := l.tip.Feed
+	c := change.Change{Shard: l.shard.id, Number: f.Offset + f.Last + 1, Index: l.last + 1, Date: date, Part: g.part}
+	var room [96]byte
+	header := c.AppendHeader(codec.AppendUints(room[:0], uint64(f.Total)), g.Len())
+	l.tip.addFeedRow(len(header) + g.Len())
+
+	l.batch = entry.AppendOwnPiece(entry.BeginFeedRow(l.batch, 2+2*len(g.Tails)), header)
+	done := 0
+	for _, t := range g.Tails {
+		l.batch = entry.AppendOwnPiece(l.batch, g.Records[done:t.At])
+		done = t.At
+		place, found := slices.BinarySearchFunc(set, t.Row.Key, func(c rows.Change, key []byte) int { return bytes.Compare(c.Key, key) })
+		if found && isSameMemory(set[place].Value, t.Row.Value) {
+			l.batch = entry.AppendSharedPiece(l.batch, place, t.Len)
+		} else { // a later request of this entry has changed the row again
+			l.batch = entry.AppendOwnPiece(l.batch, t.Bytes())
+		}
+	}
+	l.batch = entry.AppendOwnPiece(l.batch, g.Records[done:])
+}
+
+func isSameMemory(a, b []byte) bool { return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] }

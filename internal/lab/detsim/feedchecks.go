@@ -1,0 +1,210 @@
+package detsim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	fed "github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
+	"github.com/spotkv/spotkv/internal/ops/feed/order"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
+)
+
+const (
+	feedDiffers    = "the feed does not rebuild a shard"
+	feedOutOfOrder = "the feed has a key's changes out of order"
+	feedTorn       = "a prefix of the feed has half of a transaction"
+	feedHasGap     = "the feed has a gap without a cause"
+	backlogDropped = "state: a leader drops changes that were not shipped"
+	feedGapNamed   = "state: the feed names a gap"
+	feedHasTxn     = "state: the feed has a transaction of several parts"
+	feedHasEdit    = "state: the feed has an edit of a large collection"
+)
+
+// feedAccounts is how many accounts and queues the feed's own clients use. Their balances sum to zero, and the queues have queuedJobs.
+const feedAccounts, queuedJobs = 6, 12
+
+func feedAccount(i int) string { return fmt.Sprint("fed-account:", i) }
+func feedQueue(i int) string   { return fmt.Sprint("fed-queue:", i%3) }
+
+// feedReader rebuilds the cluster's keys from the segments.
+type feedReader struct {
+	chain  *feed.Chain
+	mirror *feedtest.Mirror
+	// unknown has the hashes of which changes are missing. With any gap, transactions may be torn.
+	unknown []cluster.HashRange
+	torn    bool
+	// silenced means that a shard has been given up on. A later shipper may then miss the parts that an earlier one released.
+	silenced bool
+	// latest has the last change of each hash.
+	latest map[uint64]fed.Change
+}
+
+func (r *feedReader) start(place feed.Place) {
+	*r = feedReader{chain: feed.At(place, 1), mirror: feedtest.NewMirror(), latest: map[uint64]fed.Change{}}
+}
+
+func (r *feedReader) knows(hash uint64) bool {
+	return !slices.ContainsFunc(r.unknown, func(hashes cluster.HashRange) bool { return hashes.Has(hash) })
+}
+
+// startFeedTraffic has clients move money and jobs across shards, for as long as there is other traffic.
+func (w *world) startFeedTraffic() {
+	fill := []string{"EVAL", "if redis.call('setnx', KEYS[2], 1) == 1 then redis.call('rpush', KEYS[1], unpack(ARGV)) end", "2", feedQueue(0), "{" + feedQueue(0) + "}filled"}
+	for i := range queuedJobs {
+		fill = append(fill, fmt.Sprint(i, padding))
+	}
+	w.saveAt(cluster.Point(cluster.Hash([]byte(feedQueue(0)))), command.Body(fill))
+	for i := range 2 * gateways {
+		w.keepMoving(w.gateways[i%gateways], w.streamOf("fed client", fmt.Sprint(i)))
+	}
+}
+
+// keepMoving sends one transaction after another, in bursts. It does not wait for them, since a gateway may be killed.
+func (w *world) keepMoving(g *gateway, from *stream) {
+	defer w.drawFrom(from).end()
+	if w.traffic.stopped {
+		return
+	}
+	w.after(w.between(0, pick(w, 5*time.Millisecond, 5*time.Millisecond, 2*time.Second)), func() { w.keepMoving(g, from) })
+	if w.traffic.resting || !g.listens() {
+		return
+	}
+	pair, amount := w.rand.Perm(feedAccounts), fmt.Sprint(1+w.rand.IntN(1_000_000))
+	commands := pick(w,
+		[]command.Args{command.Words("DECRBY", feedAccount(pair[0]), amount), command.Words("INCRBY", feedAccount(pair[1]), amount)},
+		[]command.Args{command.Words("LMOVE", feedQueue(pair[0]), feedQueue(pair[1]), "LEFT", "RIGHT")})
+	stream := g.coordinator.NewStream()
+	g.process.post(func() {
+		stream.Run([]txn.Request{{Commands: commands, Exec: true, Proto: resp.RESP2}}, func([]txn.Result) {})
+	})
+}
+
+// readSegment checks the one that has just been written.
+func (w *world) readSegment() {
+	r := &w.shipper.reader
+	segment, err := r.chain.Read(context.Background(), cluster.AllHashes)
+	if err != nil {
+		fail("a segment cannot be read", "%v", err)
+	}
+	for _, gap := range segment.Gaps {
+		w.checkGap(gap)
+	}
+	for _, step := range segment.Steps {
+		w.reachedIf(len(step) > 1, feedHasTxn)
+		moves := false
+		for i := range step {
+			moves = w.replay(&step[i]) || moves
+		}
+		if moves && !r.torn {
+			w.checkTotals(step)
+		}
+	}
+}
+
+// checkGap allows one only where a recovery, a full disk or a silent shard explains it.
+func (w *world) checkGap(gap feed.Gap) {
+	if gap.Why == order.WhyBegun {
+		return
+	}
+	r := &w.shipper.reader
+	w.note(feedGapNamed, "%v", gap)
+	r.torn = true
+	if gap.Why == order.WhySilent {
+		r.silenced = true
+		return // every change still comes
+	}
+	r.unknown = append(r.unknown, gap.Hashes)
+	for shard, l := range w.ledgers {
+		if len(l.rebuilds) > 0 && w.spec.Hashes(shard, w.spec.BornAt(shard)).Overlaps(gap.Hashes) {
+			return
+		}
+	}
+	if w.reached[backlogDropped] == 0 && !r.silenced {
+		fail(feedHasGap, "%v", gap)
+	}
+}
+
+// replay applies a change to the mirror, and reports whether it has moved money or jobs.
+func (w *world) replay(c *fed.Change) (moves bool) {
+	r := &w.shipper.reader
+	err := c.EachRecord(func(record *fed.Record) error {
+		if !r.knows(record.Hash) {
+			return nil
+		}
+		last := r.latest[record.Hash]
+		if c.Index < last.Index || (c.Shard == last.Shard && c.Number < last.Number) {
+			fail(feedOutOfOrder, "%q has change %d of shard %d after change %d of shard %d", record.Key, c.Number, c.Shard, last.Number, last.Shard)
+		}
+		r.latest[record.Hash] = *c
+		w.reachedIf(record.Kind == fed.Edited, feedHasEdit)
+		moves = moves || strings.HasPrefix(string(record.Key), "fed-")
+		return r.mirror.Apply(record)
+	})
+	if err != nil {
+		fail(feedDiffers, "change %d of shard %d: %v", c.Number, c.Shard, err)
+	}
+	return moves
+}
+
+func (w *world) checkTotals(step feed.Step) {
+	mirror := w.shipper.reader.mirror
+	money, jobs := 0, int64(0)
+	for i := range feedAccounts {
+		balance, _ := command.Reply(mirror.Read("GET", feedAccount(i)))
+		n, _ := strconv.Atoi(string(balance.Text))
+		money += n
+	}
+	for i := range 3 {
+		length, _ := command.Reply(mirror.Read("LLEN", feedQueue(i)))
+		jobs += length.Int
+	}
+	if money != 0 || (jobs != 0 && jobs != queuedJobs) {
+		fail(feedTorn, "after change %d of shard %d, the accounts sum to %d and there are %d jobs", step[0].Number, step[0].Shard, money, jobs)
+	}
+}
+
+// awaitMirror requires the mirror to come to hold what the leaders do. Expiries are dates in one and running time in the other.
+func (w *world) awaitMirror() {
+	r := &w.shipper.reader
+	var differences []string
+	if !w.await(time.Minute, func() bool {
+		w.pass(500 * time.Millisecond)
+		truth := feedtest.Contents{}
+		for _, shard := range w.shards() {
+			m := w.leader(shard)
+			if m == nil {
+				differences = []string{fmt.Sprint("shard ", shard, " has no leader")}
+				return false
+			}
+			replica := m.replicas[shard].replica
+			m.drive.inspected = true
+			err := truth.AddRows(replica.Rows(), replica.Hashes().Span(), 0)
+			m.drive.inspected = false
+			if err != nil {
+				fail(feedDiffers, "shard %d cannot be read: %v", shard, err)
+			}
+		}
+		got, err := r.mirror.Contents()
+		if err != nil {
+			fail(feedDiffers, "the mirror cannot be read: %v", err)
+		}
+		unknown := func(name feedtest.Name, _ feedtest.Value) bool { return !r.knows(name.Hash) }
+		maps.DeleteFunc(got, unknown)
+		maps.DeleteFunc(truth, unknown)
+		differences = got.Differences(truth, math.MaxInt64)
+		return differences == nil
+	}) {
+		fail(feedDiffers, "%s", strings.Join(differences, "\n"))
+	}
+}
