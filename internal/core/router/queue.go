@@ -1,13 +1,14 @@
 package router
 
-// A call is in up to four queues at once, each through a link of its own.
+// A call is in up to five queues at once, each through a link of its own.
 type linkKind uint8
 
 const (
-	ageLink    linkKind = iota // every unfinished read or write, oldest first
-	writeLink                  // a shard's unfinished writes, oldest first
-	windowLink                 // the calls in a cell's window, oldest first
-	placeLink                  // the calls that await one peer, or wait in one lane, at one fence or for the window
+	ageLink     linkKind = iota // every unfinished read or write, oldest first
+	writeLink                   // a shard's unfinished writes, oldest first
+	windowLink                  // the calls in a cell's window, oldest first
+	placeLink                   // the calls that await one peer, or wait in one lane, at one fence or for the window
+	attemptLink                 // a shard's calls that await a peer, in the order sent
 	linkKinds
 )
 

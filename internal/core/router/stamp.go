@@ -108,7 +108,7 @@ func (r *Router) stamp(c *call, p *peer, q *wire.Request) {
 	}
 	leeway := leastLeeway
 	if c.bulky { // in a busy cell most are late, and sending them back would fill its links
-		leeway = max(bulkyLeeway, c.shard.cell.typical.Late()/2)
+		leeway = max(bulkyLeeway, c.shard.cell.atLeader.Wait(0)/2)
 	}
 	leeway += time.Duration(len(c.Body)>>10) * leewayPerKiB
 	q.Leeway = cluster.Millis(0).Add(leeway + c.leeway)

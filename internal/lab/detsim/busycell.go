@@ -264,6 +264,7 @@ func (c *busyCell) totals() report.Sent {
 			add(report.Frames+"."+kind, sent.Frames)
 		}
 		add(report.Routes, s.sent.Routes.Load())
+		add(report.Messages+".takeovers", s.sent.Takeovers.Load())
 		add(report.Verdicts, s.sent.Verdicts.Load())
 		add(report.FalseVerdicts, s.sent.FalseVerdicts.Load())
 	}

@@ -103,6 +103,10 @@ func (w *world) witnessMessage(from, to *machine, m *wire.ShardMessage) {
 func (w *world) witnessRequest(session cluster.NodeID, m *machine, q *wire.Request) {
 	s := m.replicas[q.Shard]
 	w.reachedIf(q.Poll.Also[0] != 0, pollCarried)
+	if q.Poll.Want == wire.WantPresence {
+		w.witnessUrge(session == w.operator.id, m, q)
+		return
+	}
 	if q.Write {
 		first := w.traffic.acknowledgers[requestID{session, q.Seq}]
 		w.reachedIf(first != nil && first != m && s != nil && s.leads, retryAtNewLeader)

@@ -27,7 +27,10 @@ func (*operator) Flush() time.Duration { return math.MaxInt64 }
 
 func (o *operator) Receive(f *wire.Frame) {
 	for _, r := range f.Replies {
-		if op := o.reads[r.Seq-1]; r.Status == wire.OK && op.returned == 0 {
+		if r.Status != wire.OK {
+			continue
+		}
+		if op := o.reads[r.Seq-1]; op.returned == 0 {
 			o.process.w.record(op, router.Result{Body: r.Body})
 			o.process.w.tracef(&o.host, op.key.shard, "returns %v, from %v", op, f.From)
 		}

@@ -140,7 +140,8 @@ func TestASlowMachineIsFoundSoonAfterASharedTrouble(t *testing.T) {
 					s.slowFor(shared, kind, s.running()...)
 					s.writeWhile(shared+calm, func() bool { return true })
 					s.lead = s.leader(s.shard) // the planner may have moved it, and a machine with no leader passes unseen
-					if s.slowFor(time.Hour, kind, s.lead); !s.writeWhile(2*time.Second, s.lead.leadsAny) || !s.lead.saysSlow() {
+					s.slowFor(time.Hour, kind, s.lead)
+					if !s.writeWhile(2*time.Second, func() bool { return s.lead.leadsAny() || !s.lead.saysSlow() }) {
 						t.Errorf("it leads: %t, and says slow: %t", s.lead.leadsAny(), s.lead.saysSlow())
 					}
 					s.reached[slowLeaderLeft]++

@@ -20,6 +20,7 @@ var (
 	dialsDesc         = prometheus.NewDesc("spotkv_dials_total", "Attempts to open a cluster connection.", nil, nil)
 	verdictsDesc      = prometheus.NewDesc("spotkv_verdicts_total", "Times that this process took a machine for dead.", nil, nil)
 	falseVerdictsDesc = prometheus.NewDesc("spotkv_false_verdicts_total", "Times that a machine which it had taken for dead answered.", nil, nil)
+	takeoversDesc     = prometheus.NewDesc("spotkv_takeovers_total", "Elections that this node began because a request was waiting for another leader.", nil, nil)
 )
 
 // Describe promises nothing, since a kind appears only once it has been sent.
@@ -42,4 +43,5 @@ func (t Traffic) Collect(out chan<- prometheus.Metric) {
 	give(dialsDesc, dials)
 	give(verdictsDesc, counters.Verdicts.Load())
 	give(falseVerdictsDesc, counters.FalseVerdicts.Load())
+	give(takeoversDesc, counters.Takeovers.Load())
 }

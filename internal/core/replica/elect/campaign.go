@@ -9,8 +9,13 @@ import (
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-// NoteLeader follows Raft's opinion of who leads.
-func (e *Election) NoteLeader(leader cluster.ReplicaID) {
+// NoteRole follows Raft's term, and its opinion of who leads.
+func (e *Election) NoteRole(term uint64, leader cluster.ReplicaID) {
+	e.patience.noteTerm(term, e.now())
+	e.noteLeader(leader)
+}
+
+func (e *Election) noteLeader(leader cluster.ReplicaID) {
 	if leader == e.leader {
 		return
 	}
@@ -88,7 +93,7 @@ func (e *Election) LoseLeader() {
 
 func (e *Election) forgetLeader() {
 	e.raft.ForgetLeader()
-	e.NoteLeader(0)
+	e.noteLeader(0)
 }
 
 // votersAhead counts the voters that should campaign before this replica.
@@ -119,7 +124,7 @@ func (e *Election) Tick() bool {
 	questioned := e.pursueQuestion()
 	switch {
 	case questioned || e.timer.state == settled || e.now() < e.timer.due:
-	case e.timer.state == voting && e.now()-e.timer.since < e.timeout():
+	case e.timer.state >= voting && e.now()-e.timer.since < e.timeout():
 	case e.awaitsDisks():
 	case e.timer.state == urgent || e.group.Status().Wanted || (e.leader == 0 && !e.mayCampaign()):
 		e.node.noteUrgentCampaign(e)
@@ -147,11 +152,17 @@ func (e *Election) Campaign() {
 
 // OnVotesRequested is for when Raft goes on from pre-votes to votes.
 // The pre-vote's timer might otherwise call off what the replica is winning.
-func (e *Election) OnVotesRequested() { e.awaitRound(e.timeout()) }
+func (e *Election) OnVotesRequested() {
+	e.awaitRound(e.timeout())
+	e.timer.state = running
+}
 
 // retrySplitVote is for a candidate that was refused a vote, and so has a rival. If neither wins, it tries again
 // after a few times what this round took. The suspicion timeout may still be seconds long from an earlier overload.
 func (e *Election) retrySplitVote() {
+	if e.timer.state == running {
+		e.timer.state = voting
+	}
 	wait := max(4*(e.now()-e.candidacy.began), leastRetry)
 	if e.leader == 0 && e.timer.due > e.now()+2*wait {
 		e.enter(urgent, e.jitter(wait))

@@ -19,6 +19,12 @@ const (
 	// mostDiskWait bounds the time that other voters get to sync their votes, since this disk may be the only slow one.
 	mostDiskWait = time.Second
 
+	// A shard's patience with a leader that misses a roll call is within these, or zero. Beyond the most, the roster's verdict comes first.
+	leastPatience = 4 * time.Millisecond
+	mostPatience  = time.Second
+	// A patience lasts for patienceLife times its own length.
+	patienceLife = 50
+
 	// If a slow machine leads all the same, a follower tries again after a pause that doubles. The first
 	// is short, since the other voters may only have been late to hear: the news came from the slow machine.
 	leastDeposePause = 25 * time.Millisecond

@@ -17,9 +17,11 @@ const (
 	scheduled
 	// An urgent replica campaigns when due without a turn, since a request may be waiting on another node.
 	urgent
-	// In voting it has asked for votes or granted one. The round gets the suspicion
-	// timeout, even if that stretches meanwhile. After that it is as if scheduled.
+	// In voting it has asked for pre-votes, or has granted a vote or been refused one. The round gets
+	// the suspicion timeout, even if that stretches meanwhile. After that it is as if scheduled.
 	voting
+	// running is voting for a replica that has asked for votes, and may yet win. A waiting call stays with it: see takeover.go.
+	running
 )
 
 // timer is a replica's state, since when it has been in it, and when it campaigns at the earliest. It is zero while settled.

@@ -56,7 +56,7 @@ func (e *Election) onVoteRequest(m *wire.ShardMessage) {
 	e.passOnRequest(m)
 	e.raft.Step(m)
 	if m.Kind == wire.Vote && m.Term > s.Term {
-		e.NoteLeader(0) // as the drain would, but before the next campaign is timed
+		e.noteLeader(0) // as the drain would, but before the next campaign is timed
 	}
 	committed := min(s.Commit, m.Index)
 	if m.Kind == wire.PreVote && committed > m.Commit {

@@ -49,12 +49,33 @@ func (f *Front) answerInquiry(q *request) {
 // since before the request began: its gateway may only have been the last to learn of a death. That
 // goes by an age which leaves out the way here, so it is no guide for a large request.
 func (f *Front) blamed(q *request) bool {
-	first, second := f.Roster.Get(q.Casualties[0]), f.Roster.Get(q.Casualties[1])
-	if q.Casualties[1] == 0 || !first.Silent() || !second.Silent() {
+	if q.Casualties[1] == 0 || !f.Roster.Get(q.Casualties[0]).Silent() || !f.Roster.Get(q.Casualties[1]).Silent() {
 		return false
 	}
+	first := f.Roster.Get(q.Casualties[0])
 	began := q.arrived - q.Age.Sub(0) - f.Roster.SuspicionTimeout()
 	return q.Age == 0 || q.size() >= wire.LargeBytes || first == nil || first.SilentSince >= began
+}
+
+// awaitsVerdicts reports whether it is too soon to tell that, and has both nodes checked if so.
+// A takeover can make this node the leader before it has missed either of them.
+func (f *Front) awaitsVerdicts(q *request) bool {
+	if q.Casualties[1] == 0 {
+		return false
+	}
+	awaits := false
+	for _, id := range q.Casualties {
+		p := f.Roster.Get(id)
+		switch {
+		case p.Silent():
+		case p == f.Roster.Self() || p.AnsweredSince(q.arrived):
+			return false
+		default:
+			f.Roster.Check(id)
+			awaits = true
+		}
+	}
+	return awaits
 }
 
 // guide adds to a reply what this node knows better than the gateway of the way to the shard.
