@@ -40,6 +40,11 @@ type hedge struct {
 // Late reports whether a machine has kept a write waiting, and has acknowledged nothing since.
 func (n *Node) Late(p *roster.Peer) bool { return slices.Contains(n.hedges.late, p) }
 
+// Awaits reports whether a follower is late, or has yet to acknowledge this term, like a leader that has just been taken over.
+func (l *Leader) Awaits(f *Follower) bool {
+	return l.node.Late(f.Peer) || (f.Match < l.first && f.ID != l.self)
+}
+
 // OnPeerChange gives a machine of which there is news a fresh start.
 func (n *Node) OnPeerChange(p *roster.Peer) { n.hedges.pardon(p) }
 
@@ -81,7 +86,7 @@ func (l *Leader) synchronousVoters() cluster.MemberSet {
 			continue
 		}
 		able = able.With(i)
-		if !f.Peer.Prompt() || f.Peer.Suspect(n.now) || n.Late(f.Peer) {
+		if !f.Peer.Prompt() || f.Peer.Suspect(n.now) || l.Awaits(f) {
 			continue
 		}
 		sound = sound.With(i)
