@@ -6,13 +6,16 @@ import (
 	"fmt"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
 type backupCommand struct {
-	To             string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already, unless with --incremental."`
+	To             string `placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where to put the backup. It must not hold one already, unless with --incremental, --every or --follow."`
 	Incremental    bool   `help:"Add a backup to the series in that place, and send only what has changed since the last."`
 	Resume         bool   `help:"Keep the shards that an unfinished or partial backup in that place has copied. The backup is then as old as that one."`
 	AcceptDataLoss bool   `help:"Give up the keys of the shards that 'recover' has recreated empty. Until that, or their restore, every backup is partial."`
+	Follow         bool   `help:"Keep running, and put every change in that place within seconds, beside a backup every 6h or as --every says."`
+	Unfollow       bool   `help:"Only have the cluster stop keeping changes for --follow, and give up those that are not shipped."`
 	copyFlags
 	transferFlags
 	s3WriteFlags
@@ -22,6 +25,9 @@ type backupCommand struct {
 func (c *backupCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(c.check(), c.checkSchedule()); err != nil {
 		return err
+	}
+	if c.Unfollow {
+		return c.unfollow(ctx)
 	}
 	storage, err := backup.OpenStorage(ctx, c.To, c.writeOptions())
 	if err != nil {
@@ -42,6 +48,11 @@ func (c *backupCommand) backUp(ctx context.Context, storage backup.Storage) erro
 					return err
 				}
 			}
+			var err error
+			o.Segment, err = c.lastSegment(ctx, storage, o)
+			if err != nil {
+				return err
+			}
 			manifest, err := backup.Write(ctx, source, storage, c.Resume, o)
 			if err == nil {
 				fmt.Printf("Backed up to %s: %s.\n", manifest.Place, describeBackup(manifest))
@@ -49,4 +60,19 @@ func (c *backupCommand) backUp(ctx context.Context, storage backup.Storage) erro
 			return err
 		})
 	})
+}
+
+// lastSegment returns that of the place's feed, or zero. A backup that begins now has all the changes up to there.
+func (c *backupCommand) lastSegment(ctx context.Context, storage backup.Storage, o backup.Options) (number uint64, err error) {
+	if !c.Follow {
+		return 0, nil
+	}
+	err = backup.Patiently(ctx, o, func() error {
+		last, err := feed.Last(ctx, storage)
+		if err == nil {
+			number = last.Number
+		}
+		return err
+	})
+	return number, err
 }

@@ -19,13 +19,20 @@ type scheduleFlags struct {
 }
 
 func (c *backupCommand) checkSchedule() error {
+	if c.Follow && c.Every == 0 {
+		c.Every = baseInterval
+	}
 	switch {
+	case c.Unfollow && (c.To != "" || c.Every != 0):
+		return errors.New("--unfollow goes without --to, --every and --follow")
+	case !c.Unfollow && c.To == "":
+		return errors.New("--to is required")
 	case c.Every < 0 || (c.Every > 0 && c.Every < time.Second) || c.Keep < 0:
 		return errors.New("--every must be at least 1s, and --keep at least 1")
 	case c.Every == 0 && (c.Keep != 0 || c.HTTP != "" || c.HTTPFD != 0):
-		return errors.New("--keep and --http need --every")
+		return errors.New("--keep and --http need --every or --follow")
 	case c.Every > 0 && (c.Resume || c.AcceptDataLoss):
-		return errors.New("--resume and --accept-data-loss are for one backup, and do not go with --every")
+		return errors.New("--resume and --accept-data-loss are for one backup, and do not go with --every or --follow")
 	}
 	return nil
 }
@@ -50,7 +57,7 @@ func (c *backupCommand) runOnSchedule(ctx context.Context, storage backup.Storag
 	defer port.Close()
 
 	c.Incremental = true
-	backup.Schedule{
+	schedule := backup.Schedule{
 		Every: c.Every,
 		Covered: func(ctx context.Context) (time.Time, error) {
 			until, err := backup.CoveredUntil(ctx, storage, backup.Options{Patience: c.Patience})
@@ -70,6 +77,10 @@ func (c *backupCommand) runOnSchedule(ctx context.Context, storage backup.Storag
 		Failed: func(err error, pause time.Duration) {
 			log.Error("a scheduled backup or its pruning failed", "error", err, "next_try_in", pause)
 		},
-	}.Run(ctx)
+	}
+	if c.Follow {
+		return c.follow(ctx, storage, log, metrics, schedule)
+	}
+	schedule.Run(ctx)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
 // deletionsAtOnce is well below what S3 takes for one prefix.
@@ -37,7 +38,7 @@ func (c *pruneCommand) Run(ctx context.Context) error {
 	}
 	if len(plan.Doomed) == 0 {
 		fmt.Println("There is nothing to delete.")
-		return nil
+		return c.pruneFeed(ctx, storage, plan)
 	}
 	last := plan.Doomed[len(plan.Doomed)-1]
 	if c.DryRun {
@@ -49,5 +50,25 @@ func (c *pruneCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w\nThe backups listed above are unharmed. Run the same command again", err)
 	}
 	fmt.Printf("Deleted the backups up to %s, and %d files. Any that remain there are needed by other backups, or are no backup's.\n", last, files)
-	return nil
+	return c.pruneFeed(ctx, storage, plan)
+}
+
+// pruneFeed deletes the segments of changes from before the oldest base that is kept.
+func (c *pruneCommand) pruneFeed(ctx context.Context, storage backup.Storage, plan *backup.Pruning) error {
+	var oldest uint64
+	for _, kept := range plan.Kept {
+		if kept.Segment != 0 && (oldest == 0 || kept.Segment < oldest) {
+			oldest = kept.Segment
+		}
+	}
+	if oldest == 0 || c.DryRun {
+		return nil
+	}
+	return backup.Patiently(ctx, backup.Options{Patience: c.Patience}, func() error {
+		deleted, err := feed.Prune(ctx, storage, oldest)
+		if deleted > 0 {
+			fmt.Printf("Deleted %d segments of changes from before the oldest backup that is kept.\n", deleted)
+		}
+		return err
+	})
 }

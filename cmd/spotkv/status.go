@@ -23,10 +23,12 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	feed := askFeed(ctx, &c.operatorFlags)
 	status, err := client.Status(ctx)
 	if err != nil {
 		return err
 	}
+	status.Feed = feed()
 	return c.print(status)
 }
 

@@ -22,6 +22,7 @@ func (r *Replica) Unreadable() bool { return r.host.Disk.Damaged(r.span) }
 // seekRepair takes a damaged replica's next step. Each upkeep repeats it, so its messages may be lost.
 func (r *Replica) seekRepair() {
 	if r.phase != running || !r.Unreadable() {
+		r.serving.SetMending(false)
 		return
 	}
 	if l := r.leader; l == nil {
@@ -51,6 +52,10 @@ func (h *Host) Damaged() (shards []cluster.ShardID) {
 // Inspect begins a mend. It returns the least index of a patch.
 func (r *Replica) Inspect(done func(disk.Mend)) (least uint64) {
 	r.host.Disk.(disk.Mender).Inspect(r.span, done)
+	r.serving.SetMending(true)
+	if r.state.Ledger.Feed != nil {
+		return r.Applied() // no checkpoint will have the changes that came and went since the last
+	}
 	return r.drafted
 }
 

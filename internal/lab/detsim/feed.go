@@ -51,7 +51,7 @@ type shipper struct {
 func (w *world) startFeed() {
 	s := &shipper{host: w.newHost("shipper"), stream: w.streamOf("shipper"), calm: true}
 	defer w.drawFrom(s.stream).end()
-	s.interval, s.budget = pick(w, 30*time.Millisecond, 300*time.Millisecond, time.Second), pick(w, 2<<10, 1<<20)
+	s.interval, s.budget = pick(w, 100*time.Millisecond, 300*time.Millisecond, time.Second), pick(w, 2<<10, 1<<20)
 	w.shipper = s
 	s.reader.start(&s.place)
 	w.bootShipper()
@@ -103,10 +103,10 @@ func (w *world) sendAsks(p *process) {
 	s := w.shipper
 	p.post(func() {
 		for _, ask := range s.sequencer.Asks(p.clocks().Wall) {
-			s.router.Submit(router.Call{To: cluster.Point(ask.Hash), AtLeader: true, Body: ask.Encode(), Done: func(r router.Result) {
+			s.router.Submit(router.Call{To: cluster.Point(ask.Hash), AtLeader: true, Operator: true, Body: ask.Encode(), Done: func(r router.Result) {
 				if p.alive() && !s.stopped {
 					w.takePage(p, &ask, r)
-					w.sendAsks(p)
+					w.cutIfFull(p)
 				}
 			}})
 		}
@@ -139,6 +139,13 @@ func (w *world) switchFeed(hash uint64, id fed.FeedID, done func(error)) {
 			Done: func(r router.Result) { done(r.Err) },
 		})
 	})
+}
+
+func (w *world) cutIfFull(p *process) {
+	if s := w.shipper; s.sequencer.Ready() >= s.budget/2 {
+		w.cutSegment(p)
+	}
+	w.sendAsks(p)
 }
 
 // cutSegment writes the next one, which takes a while.
@@ -177,7 +184,7 @@ func (w *world) cutSegment(p *process) {
 		}
 		s.sequencer.Stored()
 		s.writing = false
-		w.sendAsks(p)
+		w.cutIfFull(p)
 	})
 }
 

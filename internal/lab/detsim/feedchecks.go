@@ -205,6 +205,6 @@ func (w *world) awaitMirror() {
 		differences = got.Differences(truth, math.MaxInt64)
 		return differences == nil
 	}) {
-		fail(feedDiffers, "%s", strings.Join(differences, "\n"))
+		fail(feedDiffers, "%d differences:\n%s", len(differences), strings.Join(differences[:min(len(differences), 5)], "\n"))
 	}
 }

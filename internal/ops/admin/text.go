@@ -20,6 +20,9 @@ func (s *Status) WriteText(w io.Writer) error {
 	fmt.Fprintf(out, "%d shards: %d healthy, %d degraded, %d parked, %d unavailable\n", n.Total, n.Healthy, n.Degraded, n.Parked, n.Unavailable)
 	fmt.Fprintf(out, "%s.\n%s.\n%s.\n", s.StandbysText(), s.AnchorsText(), s.GrowthText())
 	fmt.Fprintf(out, "Copies in flight: %d.\n", s.Copies)
+	if s.Feed != nil {
+		fmt.Fprintln(out, s.Feed.Text())
+	}
 	for _, advice := range s.Advice {
 		fmt.Fprintln(out, advice)
 	}

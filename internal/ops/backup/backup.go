@@ -49,7 +49,7 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 			m = newManifest(m.Cluster)
 			m.Cut, m.Started = r.cut, r.began
 		}
-		m.Place, m.bases = to.String(), bases
+		m.Place, m.bases, m.Segment = to.String(), bases, o.Segment
 		return m.fill(ctx, r, to, o.withFleet(ctx, r.machines, to, reachOrder{Name: trialName, Write: true}))
 	})
 	switch {

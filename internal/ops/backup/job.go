@@ -54,6 +54,8 @@ type Options struct {
 	Afresh bool
 	// Incremental makes a backup the next of a series, which sends only what the last one lacks.
 	Incremental bool
+	// Segment is for the manifest of a backup that is not resumed.
+	Segment uint64
 	// Fleet may be nil.
 	Fleet *Fleet
 

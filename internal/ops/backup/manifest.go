@@ -51,6 +51,8 @@ type Manifest struct {
 	// The backup holds every write acknowledged before Started.
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
+	// Segment, unless it is zero, is the last that the place's feed of changes had before the backup began.
+	Segment uint64 `json:"segment,omitempty"`
 	// Shards are in the order of their ids, so the roots come first. They tile the hashes.
 	Shards []ShardFile `json:"shards"`
 	// Cut is nil once the backup is whole.
@@ -160,8 +162,12 @@ func (m *Manifest) Total() (total Contents, size int64) {
 	return total, size
 }
 
+func (m *Manifest) placeOf(shard cluster.ShardID) int {
+	return sort.Search(len(m.Shards), func(i int) bool { return m.shardAt(i) >= shard })
+}
+
 func (m *Manifest) part(shard cluster.ShardID) *part {
-	p := &part{shard, m.Shards[sort.Search(len(m.Shards), func(i int) bool { return m.shardAt(i) >= shard })]}
+	p := &part{shard, m.Shards[m.placeOf(shard)]}
 	p.Run = cmp.Or(p.Run, m.ID)
 	return p
 }

@@ -45,6 +45,8 @@ type Pruning struct {
 type Kept struct {
 	Folder  string
 	Summary string
+	// Segment is its manifest's.
+	Segment uint64
 }
 
 // PlanPruning keeps a series' newest whole backups, all that began later or are running, whatever those build on,
@@ -84,7 +86,7 @@ func PlanPruning(ctx context.Context, place Storage, keep int, describe func(*Ma
 			p.Doomed = append(p.Doomed, folderName(f.number))
 			continue
 		}
-		p.Kept = append(p.Kept, Kept{folderName(f.number), "nothing shows that it belongs to this series"})
+		p.Kept = append(p.Kept, Kept{Folder: folderName(f.number), Summary: "nothing shows that it belongs to this series"})
 		if m, err := p.soundManifest(ctx, f); err != nil {
 			return nil, err
 		} else if m != nil { // a renamed backup still borrows
@@ -104,7 +106,7 @@ func (p *Pruning) keep(ctx context.Context, f folder, running bool, describe fun
 	m, err := p.readManifest(ctx, f, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
 		if running {
-			p.Kept = append(p.Kept, Kept{folderName(f.number), "its backup is running, or was killed within the last day"})
+			p.Kept = append(p.Kept, Kept{Folder: folderName(f.number), Summary: "its backup is running, or was killed within the last day"})
 		}
 		claims, err := p.numbered(ctx, f, claimPrefix, "")
 		for i := 0; i < len(claims) && err == nil; i++ {
@@ -114,7 +116,7 @@ func (p *Pruning) keep(ctx context.Context, f folder, running bool, describe fun
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", f, err)
 	}
-	p.Kept = append(p.Kept, Kept{folderName(f.number), describe(m)})
+	p.Kept = append(p.Kept, Kept{folderName(f.number), describe(m), m.Segment})
 	p.spare(f, m)
 	return p.checkFiles(ctx, f, m)
 }

@@ -55,6 +55,9 @@ type bucket struct {
 	client        *s3.Client
 	name, prefix  string
 	largestUpload int64
+	// leastPart and partsAtOnce are zero unless it is Hurried.
+	leastPart   int64
+	partsAtOnce int
 	// accepted is set once the server has served a request. Credentials that fail after that may be about to be renewed.
 	accepted *atomic.Bool
 }
@@ -94,7 +97,7 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if client.Options().Region == "" {
 		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
 	}
-	return &bucket{client, name, prefix, cmp.Or(options.largestUpload, largestUpload), new(atomic.Bool)}, nil
+	return &bucket{client: client, name: name, prefix: prefix, largestUpload: cmp.Or(options.largestUpload, largestUpload), accepted: new(atomic.Bool)}, nil
 }
 
 func newRetryer() aws.Retryer {
@@ -288,7 +291,9 @@ func (b *bucket) Delete(ctx context.Context, name string) error {
 }
 
 func (b *bucket) Folder(name string) Storage {
-	return &bucket{b.client, b.name, *b.key(name), b.largestUpload, b.accepted}
+	folder := *b
+	folder.prefix = *b.key(name)
+	return &folder
 }
 
 func (b *bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -15,6 +16,31 @@ const (
 	// partsPerUpload makes parts of 500 MB. Amazon allows 10,000 of them.
 	partsPerUpload = 10
 )
+
+// Hurried returns a storage that sends a file of over 16 MiB in many parts at once. One request to Amazon carries under 100 MB a second.
+func Hurried(storage Storage) Storage {
+	b, isBucket := storage.(*bucket)
+	if !isBucket {
+		return storage
+	}
+	hurried := *b
+	hurried.largestUpload, hurried.leastPart, hurried.partsAtOnce = 16<<20, 8<<20, 32
+	return &hurried
+}
+
+func (b *bucket) uploadPart(ctx context.Context, part *s3.UploadPartInput, body io.ReadSeeker) (done types.CompletedPart, err error) {
+	part.ContentMD5, part.ChecksumCRC32, err = b.checksums(body)
+	if err != nil {
+		return done, err
+	}
+	sent, err := b.client.UploadPart(ctx, part, func(o *s3.Options) {
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired // no other kind than the upload has named
+	})
+	if err != nil {
+		return done, b.classify(err)
+	}
+	return types.CompletedPart{PartNumber: part.PartNumber, ETag: sent.ETag, ChecksumCRC32: part.ChecksumCRC32}, nil
+}
 
 // uploadParts writes a file that is too large for one request. It appears only once it is whole.
 func (b *bucket) uploadParts(ctx context.Context, name string, content io.ReaderAt, size int64, ifNoneMatch *string) (err error) {
@@ -33,20 +59,20 @@ func (b *bucket) uploadParts(ctx context.Context, name string, content io.Reader
 			_, _ = b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: create.Key, UploadId: upload.UploadId})
 		}
 	}()
-	var whole types.CompletedMultipartUpload
-	for at, step := int64(0), b.largestUpload/partsPerUpload; at < size; at += step {
-		body := io.NewSectionReader(content, at, min(step, size-at))
-		part := &s3.UploadPartInput{Bucket: &b.name, Key: create.Key, UploadId: upload.UploadId, PartNumber: aws.Int32(int32(len(whole.Parts) + 1)), Body: body}
-		if part.ContentMD5, part.ChecksumCRC32, err = b.checksums(body); err != nil {
+	step := max(b.largestUpload/partsPerUpload, b.leastPart)
+	whole := types.CompletedMultipartUpload{Parts: make([]types.CompletedPart, (size+step-1)/step)}
+	sending, sendingCtx := errgroup.WithContext(ctx)
+	sending.SetLimit(max(b.partsAtOnce, 1))
+	for i := range whole.Parts {
+		sending.Go(func() (err error) {
+			body := io.NewSectionReader(content, int64(i)*step, min(step, size-int64(i)*step))
+			part := &s3.UploadPartInput{Bucket: &b.name, Key: create.Key, UploadId: upload.UploadId, PartNumber: aws.Int32(int32(i + 1)), Body: body}
+			whole.Parts[i], err = b.uploadPart(sendingCtx, part, body)
 			return err
-		}
-		sent, err := b.client.UploadPart(ctx, part, func(o *s3.Options) {
-			o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired // no other kind than the upload has named
 		})
-		if err != nil {
-			return b.classify(err)
-		}
-		whole.Parts = append(whole.Parts, types.CompletedPart{PartNumber: part.PartNumber, ETag: sent.ETag, ChecksumCRC32: part.ChecksumCRC32})
+	}
+	if err = sending.Wait(); err != nil {
+		return err
 	}
 	_, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &b.name, Key: create.Key, UploadId: upload.UploadId, MultipartUpload: &whole, IfNoneMatch: ifNoneMatch})
 	return b.classify(err)

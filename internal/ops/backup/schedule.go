@@ -9,6 +9,9 @@ import (
 // firstRetry is the pause after a scheduled backup fails. It doubles with each further failure, up to the interval.
 const firstRetry = time.Minute
 
+// ErrNotNow is the result of a Take that has left the backup to another process. It is no failure.
+var ErrNotNow = errors.New("the backup is not this process's to take")
+
 // Schedule takes backups at intervals. It goes by the backups that exist, so a restart neither skips one nor adds one.
 type Schedule struct {
 	Every time.Duration
@@ -16,6 +19,8 @@ type Schedule struct {
 	Covered func(context.Context) (time.Time, error)
 	// Take takes one backup.
 	Take func(context.Context) error
+	// Wake, if set, has it ask Covered again at once, unless it is waiting after a failure.
+	Wake <-chan struct{}
 	// Failed is told of each failure, and of the pause before the next try.
 	Failed func(err error, pause time.Duration)
 }
@@ -28,6 +33,8 @@ func (s Schedule) Run(ctx context.Context) {
 		switch {
 		case ctx.Err() != nil:
 			return
+		case errors.Is(err, ErrNotNow):
+			retry, pause = 0, min(s.Every, firstRetry)
 		case err != nil:
 			retry = min(max(2*retry, firstRetry), s.Every)
 			pause = retry
@@ -35,9 +42,14 @@ func (s Schedule) Run(ctx context.Context) {
 		default:
 			retry = 0
 		}
+		wake := s.Wake
+		if retry > 0 {
+			wake = nil
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-wake:
 		case <-time.After(pause):
 		}
 	}

@@ -51,6 +51,16 @@ func (o *Options) openSeries(ctx context.Context, place Storage) (series, error)
 
 // beginSeries opens a cluster's series, and first makes the place one if need be.
 func (o *Options) beginSeries(ctx context.Context, place Storage, of cluster.ID) (series, error) {
+	s, err := o.findSeries(ctx, place, of)
+	if !errors.Is(err, errNoSeries) {
+		return s, err
+	}
+	id := fmt.Sprint(of)
+	return series{place, o, id}, o.put(ctx, place, seriesName, strings.NewReader(seriesText+clusterPrefix+id+"\n"))
+}
+
+// findSeries opens a cluster's series. It fails with errNoSeries only if the place could become one.
+func (o *Options) findSeries(ctx context.Context, place Storage, of cluster.ID) (series, error) {
 	if err := o.checkVacant(ctx, place); err != nil {
 		return series{}, err
 	}
@@ -67,9 +77,8 @@ func (o *Options) beginSeries(ctx context.Context, place Storage, of cluster.ID)
 		return s, err
 	case len(numbers) > 0:
 		return s, fmt.Errorf("%s has a folder %s that is of no series: give the series a place of its own", place, folderName(numbers[0]))
-	default:
-		return series{place, o, id}, o.put(ctx, place, seriesName, strings.NewReader(seriesText+clusterPrefix+id+"\n"))
 	}
+	return s, err
 }
 
 func (s series) ofAnotherCluster() error {

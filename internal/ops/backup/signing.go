@@ -41,13 +41,13 @@ func (b *bucket) address() placeAddress {
 func (a placeAddress) open(client aws.HTTPClient, signer *line) *bucket {
 	accepted := new(atomic.Bool)
 	accepted.Store(true) // the command has used its credentials by now
-	return &bucket{s3.New(s3.Options{
+	return &bucket{client: s3.New(s3.Options{
 		Region: a.Region, BaseEndpoint: a.Endpoint, HTTPClient: client, Retryer: newRetryer(),
 		EndpointOptions:            s3.EndpointResolverOptions{UseFIPSEndpoint: a.FIPS, UseDualStackEndpoint: a.DualStack},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		// Without any, the library would not ask for a signature.
 		Credentials: credentials.NewStaticCredentialsProvider("none", "none", ""), HTTPSignerV4: remoteSigner{signer},
-	}, suitOtherServers), a.Bucket, a.Prefix, a.LargestUpload, accepted}
+	}, suitOtherServers), name: a.Bucket, prefix: a.Prefix, largestUpload: a.LargestUpload, accepted: accepted}
 }
 
 // signing is a request to S3, without its body.

@@ -79,6 +79,8 @@ type encoder interface {
 type Copied struct {
 	// Index is the position in the shard's log at which it was copied.
 	Index uint64 `json:"index"`
+	// Committed has the transactions that were only prepared there, and whose changes the copy has all the same.
+	Committed []wire.TxnID `json:"committed,omitempty"`
 	// Depth is the shard's at that position.
 	Depth cluster.Depth `json:"depth,omitempty"`
 	// Recovery is that of its configuration. Release 0.8 leaves it out, so only Unrecovered says that there was none.
@@ -287,6 +289,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if err := w.begin(); err != nil {
 		return c, local(err)
 	}
+	c.Committed = committed
 	c.Depth, c.Recovery = from.state.Config.Depth, from.state.Config.Recovery()
 	c.Events = command.EventKinds(from.state.Ledger.EventKinds())
 	span := SpanOf(at.Spec, at.Request.Shard, &from.state)

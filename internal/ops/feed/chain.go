@@ -101,7 +101,13 @@ func (c *Chain) continuesWith(x *index) bool {
 func (c *Chain) read(ctx context.Context, hashes cluster.HashRange) (*Segment, digest, error) {
 	var file bytes.Buffer
 	err := c.open(ctx, func(in io.Reader) error {
-		_, err := io.Copy(&file, in)
+		start, err := readIndexBytes(in)
+		if err != nil {
+			return err
+		}
+		file.Grow(len(start) + blockBytesAfter(start) + bytes.MinRead)
+		file.Write(start)
+		_, err = file.ReadFrom(in)
 		return err
 	})
 	if err != nil {

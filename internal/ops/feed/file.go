@@ -34,6 +34,9 @@ const (
 // ErrDamaged means that a file is not the segment that was written.
 var ErrDamaged = errors.New("the segment is damaged")
 
+// ErrUnknown means that a file is not of a format that this release knows.
+var ErrUnknown = errors.New("the file is no segment, or one that needs a newer release")
+
 type digest = [sha256.Size]byte
 
 type index struct {
@@ -149,11 +152,20 @@ func readIndexBytes(file io.Reader) ([]byte, error) {
 	return start.Bytes(), err
 }
 
+// blockBytesAfter returns how many bytes follow an index, or zero if that is damaged.
+func blockBytesAfter(start []byte) (size int) {
+	x, _, _, _ := decodeIndex(start)
+	for _, b := range x.Blocks {
+		size = min(size+min(max(b.Size, 0), MaxSegmentBytes), MaxSegmentBytes)
+	}
+	return size
+}
+
 // decodeIndex returns a file's index and digest, and the blocks that follow them.
 func decodeIndex(file []byte) (x index, sum digest, blocks []byte, err error) {
 	rest, ours := bytes.CutPrefix(file, []byte(magic))
 	if !ours {
-		return x, sum, nil, fmt.Errorf("it starts with %.24q, so it is no segment, or one that needs a newer release", file)
+		return x, sum, nil, fmt.Errorf("%w: it starts with %.24q", ErrUnknown, file)
 	}
 	r := codec.NewReader(rest)
 	encoded := r.Bytes()
@@ -162,7 +174,7 @@ func decodeIndex(file []byte) (x index, sum digest, blocks []byte, err error) {
 		return x, sum, nil, ErrDamaged
 	}
 	if err := codec.UnmarshalStrict(encoded, &x); err != nil {
-		return x, sum, nil, fmt.Errorf("it needs a newer release: %w", err)
+		return x, sum, nil, fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 	return x, sum, rest[len(rest)-r.Len():], nil
 }

@@ -87,10 +87,28 @@ func Search(ctx context.Context, place Place, reached func(*Header) bool) (uint6
 	return high, nil
 }
 
+// CheckLast fails if the segment after one is missing, though the next is there. Whoever waits for it would wait for ever.
+func CheckLast(ctx context.Context, place Place, number uint64) error {
+	_, err := At(place, number+2).ReadHeader(ctx)
+	if errors.Is(err, ErrNotYet) {
+		return nil
+	}
+	if err == nil { // both may have come just now
+		_, err = At(place, number+1).ReadHeader(ctx)
+	}
+	if errors.Is(err, ErrNotYet) {
+		return fmt.Errorf("%w: %s is missing, and later ones are there. Only `spotkv prune` may delete them", ErrDamaged, Name(number+1))
+	}
+	return err
+}
+
 // Last returns the header of the latest segment.
 func Last(ctx context.Context, place Place) (*Header, error) {
 	next, err := Search(ctx, place, func(*Header) bool { return false })
 	if err != nil {
+		return nil, err
+	}
+	if err := CheckLast(ctx, place, next-1); err != nil {
 		return nil, err
 	}
 	return At(place, next-1).ReadHeader(ctx)

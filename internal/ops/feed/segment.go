@@ -25,7 +25,7 @@ type Header struct {
 	// Number counts the segments from one.
 	Number  uint64
 	Cluster cluster.ID
-	// This segment and the earlier ones have every write that was acknowledged before Through, and no change dated after Latest.
+	// This segment and the earlier ones have every write that was acknowledged before Through, and no change or gap dated after Latest.
 	Through, Latest cluster.Millis
 	// Cursors has where some shards are after this segment: those whose steps do not show that.
 	// CursorsIn names the latest segment that has them all.

@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/change"
@@ -191,25 +190,4 @@ func (x *Request) wroteRows(hash uint64, shape *keyspace.Shape) (n int) {
 		return within
 	})
 	return n
-}
-
-// FeedArgs is the write that has a shard keep its changes for a feed, or with zero for none.
-// The shard gives up those that it has kept for another.
-func FeedArgs(id change.FeedID) Args {
-	return Args{[]byte("_feed"), codec.AppendUints(nil, uint64(id))}
-}
-
-func init() { RegisterHidden("_feed", 2, Write|PassesDoor, KeyRange{}, switchFeed) }
-
-// switchFeed is "_feed id".
-func switchFeed(x *Request, args Args) error {
-	if x.Format < cluster.Format8 {
-		return Errorf("the feed of changes needs cluster format 8: finish upgrading every node")
-	}
-	if !x.Operator {
-		return Errorf("only an operator's request may begin or end the feed of changes")
-	}
-	r := codec.NewReader(args[1])
-	x.Feed = new(r.Uint())
-	return cmp.Or(MalformedIf(r.Err()), x.OK())
 }

@@ -154,6 +154,10 @@ func (s *Shard) freshFrom(row uint64) ([]freshRow, bool) {
 	return s.fresh[len(s.fresh)-later:], true
 }
 
+// SetMending says whether another replica's rows may be put beneath this one's. Those can have a row that is only fresh
+// here, so its deletion must then be stored too.
+func (s *Shard) SetMending(mending bool) { s.mending = mending }
+
 // settleFresh puts the fresh rows among the recent ones, for whatever reads or stores all of the shard's rows.
 func (s *Shard) settleFresh() {
 	s.eachFresh(s.setRecent)
@@ -186,7 +190,7 @@ func (s *Shard) applyFeed(items *feedItems, index uint64) (set int, err error) {
 	}
 	for _, t := range items.trims {
 		firstFresh := l.Feed.Last + 1 - uint64(len(s.fresh))
-		for row := l.Feed.Trimmed + 1; row <= t.Row && row < firstFresh; row++ {
+		for row := l.Feed.Trimmed + 1; row <= t.Row && (row < firstFresh || s.mending); row++ {
 			s.setRecent(rows.Change{Key: feedKey(s.hashes.First, row)})
 			set++
 		}

@@ -18,10 +18,10 @@ func (l *Leader) answerFetch(q *request) {
 	asked, s := change.DecodeFetch(q.Body), l.shard
 	f := s.ledger.Feed
 	page := change.Page{Shard: s.id, Depth: s.depth()}
-	if f != nil {
+	if f != nil && q.Operator { // a fetch deletes changes, which no gateway may
 		page.Feed, page.Backlog = f.ID, f.Bytes
 	}
-	if !f.on() || asked.Feed != f.ID || asked.Shard != s.id {
+	if page.Feed == 0 || asked.Feed != page.Feed || asked.Shard != s.id {
 		l.answerOnceSaved(q, page.AppendHeader(nil), l.lastWrite)
 		return
 	}

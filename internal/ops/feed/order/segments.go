@@ -83,6 +83,10 @@ func (s *Sequencer) Cut(now cluster.Millis) *feed.Segment {
 	if len(h.Gaps) > 0 {
 		h.GapIn = h.Number
 	}
+	for _, gap := range h.Gaps {
+		h.Latest = max(h.Latest, gap.Until)
+	}
+	h.Latest = max(h.Latest, h.Through)
 	segment := &feed.Segment{Header: h, Steps: s.steps}
 	s.steps, s.gaps, s.readyBytes, s.last = nil, nil, 0, h
 	for _, sh := range s.shards {

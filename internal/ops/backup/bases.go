@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// A backup in the place of a feed of changes is a base: with the segments after its Manifest.Segment it gives any later moment.
+
+// IsPassing reports whether a failure of a Storage may pass by itself.
+func IsPassing(err error) bool { return isPassing(err) }
+
+// Patiently repeats a step while a Storage fails in a way that may pass, for up to the options' Patience.
+func Patiently(ctx context.Context, o Options, step func() error) error {
+	return o.retry(ctx, isPassing, step)
+}
+
+// CheckSeries fails unless a place has a cluster's series, or could begin one.
+func CheckSeries(ctx context.Context, place Storage, of cluster.ID, o Options) error {
+	_, err := o.findSeries(ctx, place, of)
+	if errors.Is(err, errNoSeries) {
+		return nil
+	}
+	return err
+}
+
+// NewestBase returns a series' last whole backup that began after a segment of its feed, with its folder. It returns no manifest if there is none.
+func NewestBase(ctx context.Context, place Storage, o Options) (*Manifest, Storage, error) {
+	s, err := o.openSeries(ctx, place)
+	if errors.Is(err, errNoSeries) {
+		return nil, nil, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	for most := 1; ; most++ {
+		_, whole, err := s.survey(ctx, most)
+		if err != nil || len(whole) < most {
+			return nil, nil, err
+		}
+		f := s.folder(whole[most-1])
+		m, err := s.soundManifest(ctx, f)
+		if err != nil || (m != nil && m.Segment != 0) {
+			return m, f.Storage, err
+		}
+	}
+}
+
+// EachEntry visits all of a whole backup, a shard at a time.
+// It begins at the shard in some place of the manifest's list, and calls done with the next place after each.
+func EachEntry(ctx context.Context, from Storage, m *Manifest, start int, o Options, visit func(command.Entry) error, done func(next int) error) error {
+	for at := start; at < len(m.Shards); at++ {
+		shard := m.shardAt(at)
+		if err := o.read(ctx, from, m.part(shard), visit); err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+		if err := done(at + 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Has reports whether a whole backup has what a change did to the keys of a hash.
+func (m *Manifest) Has(c *change.Change, hash uint64) bool {
+	copied := m.copyOf(hash)
+	return c.Index <= copied.Index || (c.Part != nil && slices.Contains(copied.Committed, c.Part.ID))
+}
+
+// copyOf returns what the backup says of its copy of the shard with a hash.
+func (m *Manifest) copyOf(hash uint64) *Copied {
+	shard := m.Cluster.RootAt(hash)
+	for {
+		copied := &m.Shards[m.placeOf(shard)].Copied
+		if m.Cluster.Hashes(shard, copied.Depth).Has(hash) {
+			return copied
+		}
+		for child := range m.Cluster.Children(shard, 0, copied.Depth) {
+			if m.Cluster.Hashes(child, m.Cluster.BornAt(child)).Has(hash) {
+				shard = child
+			}
+		}
+	}
+}

@@ -1,0 +1,259 @@
+// Package changes reads a feed for a consumer: as lines of JSON, in each key's order, and at least once.
+package changes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+const (
+	// pollInterval is how often a reader looks for the next segment. After every pollsPerCheck it makes sure that none is missing.
+	pollInterval, pollsPerCheck = 200 * time.Millisecond, 25
+	// silentFor is how long no segment may come before the reader says so.
+	silentFor = 30 * time.Second
+	// batchBytes of lines are delivered whatever their age.
+	batchBytes = 64 << 20
+)
+
+// ErrGap is the failure of a reader that has come to a gap.
+var ErrGap = errors.New("the feed has a gap")
+
+// Reader reads one feed.
+type Reader struct {
+	Place backup.Storage
+	// Since is where to begin, unless the Checkpoint says.
+	Since Since
+	// Until, unless it is zero, ends the reading once every write that was acknowledged before it has been delivered.
+	Until time.Time
+	// Checkpoint is a file for the position, or empty.
+	Checkpoint string
+	// SkipGaps makes a line of a gap, in place of a failure.
+	SkipGaps bool
+	Format
+	// Deliver takes a batch of lines, and the position of its first. The checkpoint passes them once it has returned nil.
+	Deliver func(ctx context.Context, first string, lines [][]byte) error
+	// Gather is how long a line may wait for more.
+	Gather time.Duration
+	// Patience is how long the place may be unavailable.
+	Patience time.Duration
+	// Tell is given sentences for the operator.
+	Tell func(string)
+
+	// at is the position after the batch, and saved the one in the checkpoint.
+	at, saved position
+	batch     batch
+	// base is set while changes may be in the base that the reading began with.
+	base *backup.Manifest
+}
+
+// batch is lines that have not been delivered.
+type batch struct {
+	first  string
+	began  time.Time
+	chunks [][]byte
+	size   int
+}
+
+func (r *Reader) options() backup.Options { return backup.Options{Patience: r.Patience} }
+
+// patiently repeats a step while the place fails in a way that may pass.
+func (r *Reader) patiently(ctx context.Context, step func() error) error {
+	return backup.Patiently(ctx, r.options(), step)
+}
+
+// Run reads until the context ends, or up to Until. Its arguments are checked before anything is written.
+func (r *Reader) Run(ctx context.Context) error {
+	if err := r.check(); err != nil {
+		return err
+	}
+	if err := r.begin(ctx); err != nil {
+		return err
+	}
+	err := r.readBase(ctx)
+	if err == nil {
+		err = r.follow(ctx)
+	}
+	if err == nil || errors.Is(err, ErrGap) {
+		return errors.Join(r.flush(ctx), err)
+	}
+	return err
+}
+
+func (r *Reader) add(first string, chunks ...[]byte) {
+	for _, lines := range chunks {
+		if len(lines) == 0 {
+			continue
+		}
+		if r.batch.size == 0 {
+			r.batch.first, r.batch.began = first, time.Now()
+		}
+		r.batch.chunks, r.batch.size = append(r.batch.chunks, lines), r.batch.size+len(lines)
+	}
+}
+
+// flush delivers the batch, and then moves the checkpoint.
+func (r *Reader) flush(ctx context.Context) error {
+	if r.batch.size > 0 {
+		if err := r.Deliver(ctx, r.batch.first, r.batch.chunks); err != nil {
+			return err
+		}
+		r.batch = batch{}
+	}
+	return r.save(ctx)
+}
+
+func (r *Reader) flushIfDue(ctx context.Context) error {
+	if r.batch.size > 0 && r.batch.size < batchBytes && time.Since(r.batch.began) < r.Gather {
+		return nil
+	}
+	return r.flush(ctx)
+}
+
+// readBase gives the keys of the base, if the position is in one.
+func (r *Reader) readBase(ctx context.Context) error {
+	if r.at.Base == "" {
+		return nil
+	}
+	folder := r.Place.Folder(r.at.Base)
+	m, err := backup.ReadManifest(ctx, folder, r.options())
+	if err != nil {
+		return fmt.Errorf("read the base with which this reading began: %w", err)
+	}
+	r.base = m
+	var lines []byte
+	count := 0
+	prefix := func() string { return fmt.Sprintf("%016d-b%07d", m.Segment, r.at.BaseShard) }
+	visit := func(e command.Entry) error {
+		if e.IsKey() && r.matches(e.Name) {
+			l := line{op: "key", date: cluster.Millis(m.Started.UnixMilli()), position: fmt.Sprintf("%s-%08d", prefix(), count)}
+			lines = r.appendEntry(lines, &l, &e)
+		}
+		count++
+		return ctx.Err()
+	}
+	return backup.EachEntry(ctx, folder, m, r.at.BaseShard, r.options(), visit, func(next int) error {
+		r.add(prefix(), lines)
+		lines, count, r.at.BaseShard = nil, 0, next
+		return r.flushIfDue(ctx)
+	})
+}
+
+// follow reads one segment after another.
+func (r *Reader) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The next segment is fetched and decoded while the last is rendered and delivered.
+	segments, failed := make(chan *feed.Segment), make(chan error, 1)
+	chain := feed.At(r.Place, r.at.Segment)
+	go func() { failed <- r.fetch(ctx, chain, segments) }()
+	ticks := time.NewTicker(pollInterval)
+	defer ticks.Stop()
+	for {
+		select {
+		case err := <-failed:
+			return err
+		case <-ticks.C:
+		case segment := <-segments:
+			if err := r.take(segment); err != nil {
+				return err
+			}
+			if segment.End || (!r.Until.IsZero() && int64(segment.Through) >= r.Until.UnixMilli()) {
+				return nil
+			}
+		}
+		if err := r.flushIfDue(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Reader) fetch(ctx context.Context, chain *feed.Chain, to chan<- *feed.Segment) error {
+	for polls, since := 0, time.Now(); ; {
+		var segment *feed.Segment
+		err := r.patiently(ctx, func() (err error) {
+			segment, err = chain.Read(ctx, cluster.AllHashes)
+			if errors.Is(err, feed.ErrNotYet) && polls%pollsPerCheck == pollsPerCheck-1 {
+				return r.checkNotMissing(ctx, chain.Next())
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, feed.ErrNotYet) {
+			return err
+		}
+		var next chan<- *feed.Segment
+		var again <-chan time.Time
+		if segment != nil {
+			next, polls, since = to, 0, time.Now()
+		} else {
+			again, polls = time.After(pollInterval), polls+1
+		}
+		if polls == int(silentFor/pollInterval) {
+			r.Tell(fmt.Sprintf("No segment has come since %s. Is `spotkv backup --follow` running?", since.UTC().Format(time.RFC3339)))
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case next <- segment:
+		case <-again:
+		}
+	}
+}
+
+// checkNotMissing fails if a segment that is not there has been pruned or deleted.
+func (r *Reader) checkNotMissing(ctx context.Context, number uint64) error {
+	first, err := feed.First(ctx, r.Place)
+	if err == nil && number < first {
+		return fmt.Errorf("segment %d has been pruned, and the feed now begins with %d. Begin again with --since start and no checkpoint, and keep more backups", number, first)
+	}
+	if err != nil {
+		return err
+	}
+	return feed.CheckLast(ctx, r.Place, number-1)
+}
+
+// take adds a segment's lines to the batch.
+func (r *Reader) take(segment *feed.Segment) error {
+	first := fmt.Sprintf("%016d", segment.Number)
+	gaps := slices.DeleteFunc(segment.Gaps, func(g feed.Gap) bool { return g.Until < r.at.Since })
+	if len(gaps) > 0 && !r.SkipGaps {
+		return fmt.Errorf("%w in segment %d: %v (%d in all there).\nPass --skip-gaps to go on without those changes, "+
+			"or begin again with --since start and no checkpoint once the next base is whole", ErrGap, segment.Number, gaps[0], len(gaps))
+	}
+	skipped := 0
+	for ; r.at.Since != 0 && skipped < len(segment.Steps); skipped++ {
+		if latestOf(segment.Steps[skipped]) >= r.at.Since {
+			r.at.Since = 0
+			break
+		}
+	}
+	chunks, err := r.render(segment, skipped, r.base)
+	if err != nil {
+		return fmt.Errorf("segment %d: %w", segment.Number, err)
+	}
+	for i, gap := range gaps {
+		r.Tell(fmt.Sprintf("Going on past a gap: %v.", gap))
+		r.add(first, r.appendGap(nil, fmt.Sprintf("%s-%08d-%08d", first, 0, i), gap))
+	}
+	r.add(first, chunks...)
+	r.at.Segment = segment.Number + 1
+	// A transaction that the base has may take a while to commit in every shard.
+	if r.base != nil && int64(segment.Through) > r.base.Finished.Add(time.Hour).UnixMilli() {
+		r.base, r.at.Base, r.at.BaseShard = nil, "", 0
+	}
+	return nil
+}
+
+func latestOf(step feed.Step) (latest cluster.Millis) {
+	for i := range step {
+		latest = max(latest, step[i].Date)
+	}
+	return latest
+}

@@ -1,0 +1,76 @@
+package changes
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spotkv/spotkv/internal/ops/backup"
+)
+
+// Sink is a Reader's Deliver.
+type Sink = func(ctx context.Context, first string, lines [][]byte) error
+
+func readerOf(chunks [][]byte) io.Reader {
+	readers := make([]io.Reader, len(chunks))
+	for i, chunk := range chunks {
+		readers[i] = bytes.NewReader(chunk)
+	}
+	return io.MultiReader(readers...)
+}
+
+// ToWriter writes the lines. Nothing tells it whether a pipe's reader has used them.
+func ToWriter(w io.Writer) Sink {
+	return func(_ context.Context, _ string, lines [][]byte) error {
+		_, err := io.Copy(w, readerOf(lines))
+		return err
+	}
+}
+
+// ToCommand runs a shell command for each batch, which is its standard input. The batch counts only if that exits with 0.
+func ToCommand(shell string) Sink {
+	return func(ctx context.Context, first string, lines [][]byte) error {
+		cmd := exec.CommandContext(ctx, "/bin/sh", "-c", shell)
+		cmd.Stdin, cmd.Stdout, cmd.Stderr = readerOf(lines), os.Stdout, os.Stderr
+		if err := cmd.Run(); err != nil {
+			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %w", first, err)
+		}
+		return nil
+	}
+}
+
+// ToFiles writes each batch as a gzipped file, named by its first position. A batch that is repeated after a crash replaces its own file.
+func ToFiles(place backup.Storage, o backup.Options) Sink {
+	return func(ctx context.Context, first string, lines [][]byte) error {
+		// A gzip file may have any number of members, so they are compressed side by side.
+		members := make([][]byte, len(lines))
+		var compressing errgroup.Group
+		compressing.SetLimit(runtime.GOMAXPROCS(0))
+		for i, chunk := range lines {
+			compressing.Go(func() error {
+				var member bytes.Buffer
+				zipper, _ := gzip.NewWriterLevel(&member, gzip.BestSpeed) // which is a valid level
+				_, _ = zipper.Write(chunk)                                // Close reports any failure
+				err := zipper.Close()
+				members[i] = member.Bytes()
+				return err
+			})
+		}
+		if err := compressing.Wait(); err != nil {
+			return err
+		}
+		name, file := first+".jsonl.gz", bytes.Join(members, nil)
+		err := backup.Patiently(ctx, o, func() error { return place.Put(ctx, name, bytes.NewReader(file)) })
+		if err != nil {
+			return fmt.Errorf("write %s in %s: %w", name, place, err)
+		}
+		return nil
+	}
+}

@@ -1,0 +1,220 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/ops/feed/order"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// run is a shipper's work from one reading of the place until it fails. One goroutine owns the sequencer, and another writes a segment meanwhile.
+type run struct {
+	*Shipper
+	id        change.FeedID
+	sequencer *order.Sequencer
+	chain     *feed.Chain
+
+	// due means that this round's segment has not been cut, and overdue that it waits for no more answers.
+	due, overdue bool
+	// idle counts the rounds since the last segment.
+	idle int
+	// writing is the segment on its way to the place, or nil. written gets the outcome.
+	writing *feed.Segment
+	written chan error
+	// lastGap is the latest segment that it has cut with a gap, and gapMoment the sequencer's moment just then.
+	lastGap, gapMoment uint64
+	// trouble is the latest failure of a shard in this round.
+	trouble error
+
+	// answers is filled by the cluster's goroutine, which must never wait.
+	inbox   sync.Mutex
+	answers []answer
+	woken   chan struct{}
+}
+
+// answer is the result of a fetch, or of turning a shard's feed on.
+type answer struct {
+	ask      *order.Ask
+	switched bool
+	router.Result
+}
+
+func now() cluster.Millis { return cluster.Millis(time.Now().UnixMilli()) }
+
+func (r *run) loop(ctx context.Context) (err error) {
+	halves := time.NewTicker(r.Interval / 2)
+	defer halves.Stop()
+	r.beginRound()
+	for err == nil {
+		r.cutIfDue(ctx)
+		r.send()
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-r.woken:
+			err = r.takeAnswers()
+		case err = <-r.written:
+			r.endWrite(err)
+		case <-halves.C:
+			if r.overdue {
+				r.beginRound()
+			} else {
+				r.overdue = true
+			}
+		}
+	}
+	return err
+}
+
+func (r *run) beginRound() {
+	r.idle++
+	if r.trouble != nil && r.idle%10 == 0 {
+		r.Log.Warn("a shard does not give its changes", "error", r.trouble)
+	}
+	r.due, r.overdue, r.trouble = true, false, nil
+	r.sequencer.Poll()
+	r.mu.Lock()
+	healed := r.healed
+	r.mu.Unlock()
+	if r.lastGap != 0 && healed >= r.lastGap {
+		r.sequencer.Healed(r.gapMoment)
+		r.lastGap = 0
+	}
+}
+
+func (r *run) send() {
+	asks := r.sequencer.Asks(now())
+	if len(asks) == 0 {
+		return
+	}
+	calls := make([]router.Call, len(asks))
+	for i := range asks {
+		ask := &asks[i]
+		calls[i] = router.Call{To: cluster.Point(ask.Hash), AtLeader: true, Operator: true, Body: ask.Encode(), Done: func(result router.Result) {
+			result.Body = slices.Clone(result.Body) // which shares its buffer
+			r.post(answer{ask: ask, Result: result})
+		}}
+	}
+	r.Cluster.Submit(calls...)
+}
+
+func (r *run) post(a answer) {
+	r.inbox.Lock()
+	r.answers = append(r.answers, a)
+	r.inbox.Unlock()
+	select {
+	case r.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (r *run) takeAnswers() error {
+	r.inbox.Lock()
+	answers := r.answers
+	r.answers = nil
+	r.inbox.Unlock()
+	at := now()
+	for _, a := range answers {
+		if err := r.take(a, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) take(a answer, at cluster.Millis) error {
+	var page change.Page
+	failure := a.Err
+	if failure == nil && a.switched {
+		_, failure = command.Reply(a.Body)
+	} else if failure == nil {
+		page, failure = change.DecodePage(a.Body)
+	}
+	switch {
+	case failure != nil:
+		r.trouble = fmt.Errorf("shard %d: %w", a.ask.Shard, failure)
+		if !a.switched {
+			r.sequencer.Failed(a.ask, at)
+		}
+		return nil
+	case a.switched:
+		r.sequencer.Again(a.ask.Shard)
+		return nil
+	}
+	err := r.sequencer.Take(a.ask, &page, at)
+	switch {
+	case errors.Is(err, order.ErrOff):
+		r.Cluster.Submit(switchCall(cluster.Point(a.ask.Hash), r.id, func(result router.Result) {
+			result.Body = slices.Clone(result.Body)
+			r.post(answer{ask: a.ask, switched: true, Result: result})
+		}))
+		return nil
+	case errors.Is(err, order.ErrOtherFeed):
+		return fmt.Errorf("%w. To give that feed up, stop its shippers, and run `spotkv backup --unfollow`", err)
+	}
+	return err
+}
+
+func switchCall(to cluster.HashRange, id change.FeedID, done func(router.Result)) router.Call {
+	return router.Call{To: to, Write: true, Operator: true, Body: command.Body(command.FeedArgs(id)), Done: done}
+}
+
+func (r *run) cutIfDue(ctx context.Context) {
+	roundOver := r.due && (r.overdue || !r.sequencer.Busy())
+	wanted := r.sequencer.HasNews() || r.idle >= idleRounds || !r.State().Active
+	due := (roundOver && wanted) || r.sequencer.Ready() >= budget/2
+	if r.writing != nil || !due {
+		return
+	}
+	moment := r.sequencer.Moment()
+	segment := r.sequencer.Cut(now())
+	if segment == nil {
+		return
+	}
+	if len(segment.Gaps) > 0 {
+		r.lastGap, r.gapMoment = segment.Number, moment+1
+	}
+	r.writing, r.due, r.idle = segment, false, 0
+	go func() {
+		r.written <- r.insist(ctx, mayPass, func() error { return r.chain.Write(ctx, segment) })
+	}()
+}
+
+func (r *run) endWrite(err error) {
+	segment := r.writing
+	r.writing = nil
+	if err != nil {
+		return
+	}
+	r.sequencer.Stored()
+	if !r.State().Active {
+		r.Log.Info("shipping changes", "segment", segment.Number)
+	}
+	for _, gap := range segment.Gaps {
+		if gap.Why != order.WhyBegun {
+			r.Log.Error("the feed has a gap", "segment", segment.Number, "gap", gap.String())
+		}
+	}
+	backlog := r.sequencer.Backlog()
+	r.update(func(state *State) {
+		state.Active, state.Last, state.Backlog = true, segment.Header, backlog
+		for _, step := range segment.Steps {
+			state.Changes += int64(len(step))
+		}
+		if segment.Number > 1 {
+			state.Gaps += int64(len(segment.Gaps))
+		}
+	})
+	if r.Stored != nil {
+		r.Stored(&segment.Header)
+	}
+}

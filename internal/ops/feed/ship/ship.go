@@ -1,0 +1,199 @@
+// Package ship runs a shipper: it fetches a cluster's changes, has package order put them in order, and writes the segments.
+// It may be killed at any step. Of several on one place one writes, and the others stand by.
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/ops/feed/order"
+)
+
+const (
+	// Interval is how often every shard is asked. A round that is not over after half of it is written as far as it has come.
+	Interval = time.Second
+	// A segment is written after idleRounds even if it has no change, which shows readers and spares that the shipper lives.
+	idleRounds = 3
+	// A spare takes over after silentRounds without a segment.
+	silentRounds = 8
+	// budget bounds the changes that wait to be written, and again those that wait for each other. A segment is cut at half of it.
+	budget = 256 << 20
+)
+
+// Cluster takes requests to shards, as a dispatch.Dispatcher does.
+type Cluster interface {
+	Spec() cluster.Spec
+	Map() cluster.Map
+	Format() cluster.Format
+	Submit(calls ...router.Call)
+}
+
+// Shipper ships one cluster's changes to one place.
+type Shipper struct {
+	Cluster Cluster
+	Store   feed.Store
+	// Passing reports whether a failure of the store may pass. At the start any other is fatal. Later all are tried again.
+	Passing func(error) bool
+	Log     *slog.Logger
+	// Stored, if set, is told of each segment that this shipper has written. It must not block.
+	Stored func(*feed.Header)
+	// Interval, unless it is zero, replaces the constant.
+	Interval time.Duration
+
+	mu    sync.Mutex
+	state State
+	// healed is the latest segment after which a base has begun and been finished.
+	healed uint64
+}
+
+// State is what a shipper knows of its feed.
+type State struct {
+	// Active means that it has written the last segment, and is no spare.
+	Active bool
+	// Last is that segment's header, without its cursors.
+	Last feed.Header
+	// Backlog is the bytes of changes that the shards keep, in one replica each.
+	Backlog int64
+	// Changes and Gaps count those that this process has written.
+	Changes, Gaps int64
+}
+
+// State returns the present one. Any goroutine may call it.
+func (s *Shipper) State() State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state
+}
+
+// Healed says that a whole base has been taken, which began after a segment was stored.
+func (s *Shipper) Healed(segment uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.healed = max(s.healed, segment)
+}
+
+func (s *Shipper) update(change func(*State)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.state)
+	s.state.Last.Cursors = nil
+}
+
+// Run ships until the context ends, and then returns nil. It fails only for what needs an operator.
+func (s *Shipper) Run(ctx context.Context) error {
+	if s.Interval == 0 {
+		s.Interval = Interval
+	}
+	err := s.run(ctx)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // the error is only a symptom
+	}
+	return err
+}
+
+func (s *Shipper) run(ctx context.Context) error {
+	if format := s.Cluster.Format(); format < cluster.Format8 {
+		return fmt.Errorf("the feed of changes needs cluster format 8, and the cluster is at %d: finish upgrading every node", format)
+	}
+	var id change.FeedID
+	err := s.insist(ctx, s.Passing, func() (err error) {
+		id, err = feed.Claim(ctx, s.Store, s.Cluster.Spec().ID)
+		return err
+	})
+	for err == nil {
+		err = s.ship(ctx, id)
+		if errors.Is(err, feed.ErrTaken) {
+			s.update(func(state *State) { state.Active, state.Backlog = false, 0 })
+			s.Log.Info("another shipper is writing this feed, so this one stands by")
+			err = s.standBy(ctx)
+		}
+	}
+	return err
+}
+
+// mayPass reports whether to try a step again, once the place has been seen to work. Credentials and space can be mended meanwhile.
+func mayPass(err error) bool {
+	for _, final := range []error{feed.ErrTaken, feed.ErrEnded, feed.ErrForked, feed.ErrDamaged, feed.ErrUnknown} {
+		if errors.Is(err, final) {
+			return false
+		}
+	}
+	return true
+}
+
+// insist repeats a step of the store for as long as it fails in a way that may pass. The shards keep their changes meanwhile.
+func (s *Shipper) insist(ctx context.Context, passing func(error) bool, step func() error) error {
+	for tries := 0; ; tries++ {
+		err := step()
+		if err == nil || ctx.Err() != nil || !passing(err) {
+			return err
+		}
+		if tries%30 == 0 {
+			s.Log.Warn("the feed's place has failed, and is tried again", "error", err)
+		}
+		if err := sleep(ctx, s.Interval); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}
+
+// standBy returns once the other shipper has written nothing for a while. To be wrong about that is safe: one of the two then loses the next segment.
+func (s *Shipper) standBy(ctx context.Context) error {
+	var last *feed.Header
+	err := s.insist(ctx, mayPass, func() (err error) {
+		last, err = feed.Last(ctx, s.Store)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	chain := feed.At(s.Store, last.Number+1)
+	for silent := 0; silent < silentRounds; {
+		s.update(func(state *State) { state.Last = *last })
+		next, err := chain.ReadHeader(ctx)
+		if err == nil {
+			last, silent = next, 0
+			continue
+		}
+		silent++
+		if err := sleep(ctx, s.Interval); err != nil {
+			return err
+		}
+	}
+	s.Log.Info("the other shipper is silent, so this one takes over")
+	return nil
+}
+
+// ship goes on from what the place has, until that fails.
+func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
+	r := &run{Shipper: s, id: id, written: make(chan error, 1), woken: make(chan struct{}, 1)}
+	err := s.insist(ctx, mayPass, func() (err error) {
+		r.sequencer = order.New(s.Cluster.Spec(), id, budget)
+		r.chain, err = r.sequencer.Resume(ctx, s.Store)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.update(func(state *State) { state.Last = r.sequencer.Last() })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return r.loop(ctx)
+}
