@@ -16,7 +16,8 @@ var connectionMutants = []struct {
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
 	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !o.mayRepeat(err)", "|| true"}},
 	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.mayWait = !o.write", "o.mayWait = true"}},
-	{"a seat that is never left", "left after the end", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
+	{"a line that outlasts its seats", "left after the end", edit{"redis/conn/waitingroom.go", "delete(w.lines, l.shard)", "_ = l"}},
+	{"a seat that is never left", "a command was never answered", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
 }
 
 func TestConnectionMutants(t *testing.T) {
@@ -52,7 +53,7 @@ func TestWorkerMutants(t *testing.T) {
 		"a pause behind a read that goes unseen":       {beforePause, "it has landed", edit{"redis/conn/input.go", "|| p.now-in.lentAt >", "|| a.At-in.lentAt >"}},
 		"a pause within a turn that goes unseen":       {beforePause, "it has landed", edit{"redis/conn/pauses.go", "p.now-began > p.shared.WriteHold", "began > p.now"}},
 		"a call that has no deadline":                  {beforeDispatch, "has landed", edit{"redis/txn/onetag.go", "Deadline: first.Deadline, ", ""}},
-		"a transaction whose hold begins when it runs": {beforeDispatch, "has landed", edit{"redis/txn/stream.go", "cmp.Or(requests[0].Deadline, ", "cmp.Or(0, "}},
+		"a transaction whose hold begins when it runs": {"^TestATransactionDoesNotLandAfterAPauseJustBeforeItIsPlanned$", "has landed", edit{"redis/txn/stream.go", "cmp.Or(requests[0].Deadline, ", "cmp.Or(0, "}},
 		"a pause between turns that goes unseen":       {beforeDispatch, "has landed", edit{"redis/conn/pauses.go", "gap > p.shared.WriteHold+watchEvery", "false"}},
 		"a resend that is taken for a new write":       {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
 		"an expired token that does not count":         {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored\n\tif", "if"}},

@@ -39,5 +39,6 @@ func TestHiddenTokenMutant(t *testing.T) {
 
 func TestOutgrownTokenMutant(t *testing.T) {
 	t.Parallel()
-	catcher{"redis/conn", "^TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace$", "took 0 values"}.catch(t, edit{"redis/command/once.go", "if o.hidden() {", "if false {"})
+	catcher{"redis/conn", "^TestAWorkersReplyThatOutgrowsItsTokenKeepsItsPlace$", "took 0 values"}.catch(t,
+		edit{"redis/command/once.go", "if o.hidden() {", "if false {"}, edit{"redis/conn/results.go", "i == len(results)-1 &&", "i == len(b.ops)-1 &&"})
 }

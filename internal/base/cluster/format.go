@@ -14,7 +14,7 @@ const Format7 Format = 7
 // Format8 is the first format that release 0.9 (0165adb7) does not read. Whatever that release would
 // refuse, skip or misread, on a disk or on the wire, waits behind this one gate:
 //
-//   - dated hidden tokens, which may also carry a read, and the row of a shard's horizon
+//   - dated hidden tokens, which may also carry a read, the row of a shard's horizon, and gateways' reports of settled tokens
 //   - relics whose totals a bad block has spoilt, and recoveries from the readable rows of a damaged replica
 //   - a listener's look back at an exchange, and the Turns of scripts, transactions and ONCE
 //   - a follower's command _stamp, and wipes that spare later stamps

@@ -162,7 +162,7 @@ func TestAPipelineOfSeveralStallsIsAnsweredBeforeItsClientResends(t *testing.T) 
 
 func TestAPipelineOfBulkCommandsIsServedWhole(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		dial, stop := servePipesOver(t, taking(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		dial, stop := servePipesOver(t, working(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		defer time.Sleep(time.Minute) // for the calls that release keys
 		p := dial()
@@ -186,6 +186,20 @@ func TestAPipelineIsAnsweredInTimeOnASlowConnection(t *testing.T) {
 			t.Errorf("it took %v", time.Since(began))
 		}
 	})
+}
+
+func TestSlowScriptsInAPipelineAreNotTakenForStalls(t *testing.T) {
+	for _, script := range []string{"eval return(1) 1 {t}k%d", "eval return(1) 1 k%d"} {
+		inBubble(t, func(t *testing.T) {
+			dial, stop := servePipesOver(t, working(600*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+			defer stop()
+			defer time.Sleep(time.Minute) // for the calls that release keys
+			p := dial()
+			time.Sleep(time.Second)
+			p.send(numbered(6*runOps, script)...)
+			p.expect(slices.Repeat([]string{"1"}, 6*runOps)...)
+		})
+	}
 }
 
 func TestSlowScriptsAreServedToAPatientClient(t *testing.T) {

@@ -34,7 +34,7 @@ func TestTermAPauseInAPipelineEndsItsBan(t *testing.T) {
 
 func TestTermAPipelineOfBulkCommandsOutlastsItsClient(t *testing.T) {
 	term(t, "go-redis would have sent the pipeline again", func(t *testing.T) bool {
-		dial, stop := servePipesOver(t, taking(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
+		dial, stop := servePipesOver(t, working(1200*time.Millisecond), Options{WriteHold: DefaultWriteHold})
 		defer stop()
 		p := dial()
 		time.Sleep(time.Second)

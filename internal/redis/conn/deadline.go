@@ -1,10 +1,6 @@
 package conn
 
-import (
-	"time"
-
-	"github.com/spotkv/spotkv/internal/redis/command"
-)
+import "time"
 
 // A command gets its deadline when it is read: a hold later, on the clock that the router uses too. A batch has the deadline of
 // its first command, and so do all its calls.
@@ -24,8 +20,8 @@ type haste struct {
 	// failedAt is when a batch last failed after a long wait.
 	failedAt time.Duration
 	grace    time.Duration
-	// slow is when a batch last ended that took stallTime, and stall is the same if it was an exception.
-	slow, stall time.Duration
+	// stalledAt is when the last slow batch ended, if that was a stall.
+	stalledAt time.Duration
 	// writing means that a write has come since no command was unanswered. If a read then outlasted its client, that write would be sent again.
 	writing bool
 }
@@ -59,7 +55,7 @@ func (p *pipeline) deadlineInTurn(o *op, write bool) time.Duration {
 	case o.patient:
 	case o.queued < p.haste.failedAt:
 		at = max(o.deadline, p.now+p.haste.grace)
-	case o.queued < p.haste.stall && p.now < o.deadline+firstGrace: // any later, haste could not keep a client from timing out
+	case o.queued < p.haste.stalledAt && p.now < o.deadline+firstGrace: // any later, haste could not keep a client from timing out
 		at = max(o.deadline, p.now+firstGrace)
 	}
 	// UNKNOWN must not come before a write's deadline, also from a gateway that stops.
@@ -79,19 +75,24 @@ func (h *haste) note(p *pipeline, b *batch, failed bool) {
 	case took >= p.holdOf(b.write)/2:
 		h.failedAt, h.grace = p.now, firstGrace
 	}
-	if took < stallTime {
-		return
+	switch {
+	case took < stallTime:
+	case b.stalled(took):
+		h.stalledAt = p.now
+	default:
+		h.stalledAt = 0
 	}
-	// A slow batch is a stall, unless it is large, or it follows another slow batch and may have gone through a whole collection.
-	// The next may then need as long, and would fail for no fault.
-	size, bulk := 0, false
+}
+
+// stalled reports whether a slow batch has waited, and was not just much work. Behind much work the next batch may need as long, and would fail for no fault.
+func (b *batch) stalled(took time.Duration) bool {
+	size := 0
 	for _, o := range b.ops {
 		size += len(o.body)
-		bulk = bulk || command.IsBulk(o.command)
 	}
-	followsSlow := h.slow != 0 && b.began-h.slow <= p.shared.WriteHold
-	h.slow, h.stall = p.now, p.now
-	if size > lightBytes || (bulk && followsSlow) {
-		h.stall = 0
+	if size > lightBytes {
+		return false
 	}
+	// To save and apply what the shard has worked out can take as long again.
+	return b.ops[0].job != nil || took >= stallTime+2*b.stream.Worked()
 }

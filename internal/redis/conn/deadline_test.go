@@ -29,3 +29,16 @@ func TestAWriteDoesNotLandAfterAPauseJustBeforeItIsDispatched(t *testing.T) {
 		})
 	}
 }
+
+func TestATransactionDoesNotLandAfterAPauseJustBeforeItIsPlanned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		s.ask("ping")
+		w.stopsAtMap = 20 * time.Second
+		if reply := s.ask("mset k 1 a 1 b 1 c 1"); !strings.HasPrefix(reply, "-"+notApplied) || s.ask("exists k a b c") != "0" {
+			t.Errorf("it has landed, or got %s", reply)
+		}
+		w.finish()
+	})
+}

@@ -211,7 +211,7 @@ func (p *pipeline) passesFences(o *op) bool {
 		return false
 	}
 	if waited && p.now-o.queued >= stallTime {
-		p.haste.stall = p.now
+		p.haste.stalledAt = p.now
 	}
 	o.pastFences = true
 	return true

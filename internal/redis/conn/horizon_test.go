@@ -78,15 +78,17 @@ func inDoubt(t *testing.T, write string, applies bool, away func(*world)) (reply
 func TestAWriteInDoubtOutlastsALongStall(t *testing.T) {
 	for write, want := range doubts {
 		for _, applies := range []bool{false, true} {
-			reply, count := inDoubt(t, write, applies, func(w *world) {
-				w.run(20 * time.Minute)
-				for id := range cluster.ShardID(shards) {
-					w.Shard(id).Skew += 2 * command.LongestDoubt // in which the shards do not serve
+			for _, served := range []time.Duration{0, 30 * time.Second} { // before the gateway knows
+				reply, count := inDoubt(t, write, applies, func(w *world) {
+					w.run(20 * time.Minute)
+					for id := range cluster.ShardID(shards) {
+						w.Shard(id).Skew += 2 * command.LongestDoubt // in which the shards do not serve
+					}
+					w.sweepFor(served)
+				})
+				if reply != want || count != "$1" {
+					t.Errorf("%s got %s, and the count is %s. Its first try applied: %t", write, reply, count, applies)
 				}
-				w.sweepFor(30 * time.Second) // the shards serve before the gateway knows
-			})
-			if reply != want || count != "$1" {
-				t.Errorf("%s got %s, and the count is %s. Its first try applied: %t", write, reply, count, applies)
 			}
 		}
 	}

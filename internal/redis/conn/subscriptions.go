@@ -156,7 +156,7 @@ func (c *session) awaitShards(ready func() bool, then func()) {
 				c.began = p.now
 				p.noteStale(m.stalled)
 			} else {
-				p.haste.stall = p.now
+				p.haste.stalledAt = p.now
 			}
 		}
 		if ready() {

@@ -44,8 +44,8 @@ type world struct {
 	losesSteps bool
 	// prompt has calls reach their shards at once.
 	prompt bool
-	// The whole gateway stands still for so long as it hands its next calls to the router.
-	stopsInSubmit time.Duration
+	// The whole gateway stands still for so long as it hands its next calls to the router, or as it next looks at the map.
+	stopsInSubmit, stopsAtMap time.Duration
 
 	// arrived has what other goroutines have left for this one.
 	mu      sync.Mutex
@@ -141,6 +141,15 @@ func (w *world) runUntil(limit time.Duration, holds func() bool) bool {
 }
 
 func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+// Map implements Backend.
+func (w *world) Map() cluster.Map {
+	if w.stopsAtMap > 0 {
+		time.Sleep(w.stopsAtMap)
+		w.stopsAtMap = 0
+	}
+	return w.Cluster.Map()
+}
 
 // Submit implements Backend.
 func (w *world) Submit(calls ...router.Call) {

@@ -101,6 +101,7 @@ func (s *Stream) endTagCall(result router.Result) {
 		return
 	}
 	s.mu.Lock()
+	s.worked += result.Worked
 	t := &s.tagCall
 	switch {
 	case result.Err != nil:

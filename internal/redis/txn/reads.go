@@ -66,6 +66,7 @@ func (r *readRound) callFor(read *tagRead) router.Call {
 	done := func(result router.Result) {
 		r.stream.enter(func() {
 			read.ended, read.result = true, result
+			r.stream.worked += result.Worked
 			r.useResults()
 		})
 	}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pipeline has 12 `ZUNIONSTORE`s of 60,000 members, which take about half a second each. There is no fault.
+"""A pipeline has 12 `ZUNIONSTORE`s of 60,000 members, which take about half a second each. Another has scripts that do the same. There is no fault.
 
 Right (gateway.md, P43, P60): each has a hold from its turn, so all are served.
 MEMBERS changes the size, for a machine on which one takes under 0.4 s or over 1 s.
@@ -25,6 +25,9 @@ def story():
             errors += [r for r in replies if isinstance(r, Err)]
         expect(not errors, f"{len(errors)} of 36 that take {alone:.2f} s alone failed ({''.join(errors[:1])})")
         return f"all 36 were served, and one takes {alone:.2f} s"
-    return every_case({"union": lambda: case(("ZUNIONSTORE", "{z}copy", 1, "{z}all"))})
+    return every_case({
+        "union": lambda: case(("ZUNIONSTORE", "{z}copy", 1, "{z}all")),
+        "script": lambda: case(("EVAL", "return redis.call('zunionstore', KEYS[1], 1, KEYS[2])", 2, "{z}copy", "{z}all")),
+    })
 
 check(story)

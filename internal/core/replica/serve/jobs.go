@@ -170,6 +170,9 @@ func (f *Front) startJob(j *job) {
 		if !j.end() {
 			return
 		}
+		if q := j.waiter(); q != nil && j.lane != eval.Light {
+			q.worked += f.now - j.started
+		}
 		if err != nil {
 			j.fail()
 			s.group.SeekRepair()
