@@ -22,6 +22,7 @@ type simCommand struct {
 	Status   simStatusCommand   `cmd:"" help:"Show the cluster's status."`
 	Locate   simLocateCommand   `cmd:"" help:"Show which machines hold a key."`
 	Add      simAddCommand      `cmd:"" help:"Start more spot machines."`
+	Cloud    simCloudCommand    `cmd:"" help:"Act as the cloud of spotkv autoscale --exec."`
 	Reclaim  simReclaimCommand  `cmd:"" help:"Take back a machine or a pool, with its disk."`
 	Crash    simActCommand      `cmd:"" help:"Kill a machine's process, and keep its disk."`
 	PowerOff simActCommand      `cmd:"" help:"Crash a machine so that its next start is a reboot."`

@@ -97,6 +97,12 @@ resource "aws_autoscaling_group" "pool" {
     value               = "${var.name}-${each.key}"
     propagate_at_launch = true
   }
+  # spotkv autoscale manages only the groups with this tag.
+  tag {
+    key                 = "spotkv-market"
+    value               = "spot"
+    propagate_at_launch = false
+  }
   lifecycle {
     prevent_destroy = true
     ignore_changes  = [vpc_zone_identifier]

@@ -22,6 +22,7 @@ type fleet struct {
 	trash  trash
 	porter *porter
 	sky    sky
+	groups groups
 	// seeds are the addresses of the first on-demand machines.
 	seeds []string
 	// say tells the user something.

@@ -51,7 +51,7 @@ func (c *Client) Drain(ctx context.Context, machines []string, progress func(Dra
 			for i := range status.Machines {
 				switch m := &status.Machines[i]; {
 				case !slices.Contains(ids, m.ID):
-				case c.isEmpty(ctx, status, m):
+				case m.Draining && c.IsEmpty(ctx, status, m):
 					ids = slices.DeleteFunc(ids, func(id cluster.NodeID) bool { return id == m.ID })
 				default:
 					left.Replicas += m.Replicas
@@ -77,6 +77,12 @@ func (c *Client) Drain(ctx context.Context, machines []string, progress func(Dra
 
 func (s *Status) anyCellSilent() bool {
 	return slices.ContainsFunc(s.Cells, CellStatus.Silent)
+}
+
+// BeginDrain is Drain without the wait.
+func (c *Client) BeginDrain(ctx context.Context, machines []string) error {
+	_, err := c.setDraining(ctx, machines, true)
+	return err
 }
 
 // CancelDrain lets some machines hold replicas again.
@@ -171,8 +177,9 @@ func (s *Status) answering(word string) (*cluster.Machine, error) {
 	return &named[0].Machine, nil
 }
 
-func (c *Client) isEmpty(ctx context.Context, status *Status, m *wire.MachineStatus) bool {
-	if !m.Draining || m.Replicas > 0 || int(m.Cell) >= len(status.Cells) {
+// IsEmpty reports whether a leaving machine holds nothing, and so can be stopped.
+func (c *Client) IsEmpty(ctx context.Context, status *Status, m *wire.MachineStatus) bool {
+	if !m.Leaving() || m.Replicas > 0 || int(m.Cell) >= len(status.Cells) {
 		return false
 	}
 	stays := func(other wire.MachineStatus) bool { return other.Cell == m.Cell && !other.Silent && !other.Leaving() }

@@ -1,0 +1,172 @@
+package autoscale
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// story plays with one autoscaler, and with two.
+func story(t *testing.T, play func(w *world, loops ...*Loop)) {
+	for _, count := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			play(w, []*Loop{w.newLoop(), w.newLoop()}[:count]...)
+		})
+	}
+}
+
+func TestANoticeBuysOneReplacementAtOnce(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.run(2*time.Hour, loops...)
+		w.reclaim(w.in("spot1")[:2])
+		w.run(20*time.Second, loops...)
+		w.want(4, 6, 4, 4, 4, 4, 0, 0, 0)
+		w.run(10*time.Minute, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+		if w.bought != 2 {
+			t.Errorf("%d machines were bought for 2", w.bought)
+		}
+	})
+}
+
+func TestOnDemandMachinesStandInForDryPoolsUntilTheyReturn(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		for _, pool := range []string{"spot0", "spot1"} {
+			w.dry[pool] = true
+			w.reclaim(w.in(pool))
+		}
+		w.run(20*time.Second, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 4, 0, 0)
+		if plan := w.run(10*time.Minute, loops...); !slices.Equal(plan.Dry, []string{"spot0", "spot1"}) {
+			t.Errorf("the dry groups are %v", plan.Dry)
+		}
+		w.want(0, 0, 4, 4, 4, 4, 4, 0, 0)
+		clear(w.dry)
+		w.run(20*time.Minute, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+	})
+}
+
+func TestADryPoolsShareMovesToOtherSpotPoolsAndThenToOnDemand(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.dry["spot0"] = true
+		w.reclaim(w.in("spot0")[:3])
+		w.run(10*time.Minute, loops...)
+		w.want(1, 5, 5, 5, 4, 4, 0, 0, 0)
+		for _, g := range w.groups[:6] {
+			w.dry[g.Name] = true
+		}
+		w.reclaim(w.in("spot5")[:3])
+		w.run(40*time.Minute, loops...)
+		if onDemand := len(w.in("steady0")) + len(w.in("steady1")) + len(w.in("steady2")); onDemand < 3 {
+			t.Errorf("%d on-demand machines stand in for the 3 that no spot pool has", onDemand)
+		}
+		clear(w.dry)
+		w.run(2*time.Hour, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+	})
+}
+
+func TestSpareMachinesGoOnlyAfterAnHourAndWhileAllIsWell(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.run(time.Minute, loops...)
+		w.load = 1000
+		w.run(59*time.Minute, loops...)
+		w.unhealthy = 1
+		w.run(time.Hour, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+		w.unhealthy = 0
+		w.run(30*time.Minute, w.newLoop()) // which has not watched for an hour
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+		w.group("spot5").Min = 3
+		w.run(10*time.Minute, loops...)
+		w.want(2, 2, 2, 2, 2, 3, 0, 0, 0)
+	})
+}
+
+func TestANewAutoscalerFinishesADrain(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.group("spot2").Size = 5
+		w.run(time.Hour+20*time.Second, loops...)
+		if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.Draining && m.Replicas > 0 }) {
+			t.Fatal("no drain is under way")
+		}
+		w.run(5*time.Minute, w.newLoop())
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+	})
+}
+
+func TestADeadMachineIsReplacedAndKeptUntilNoShardNeedsIt(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.group("steady1").Min = 1
+		w.run(5*time.Minute, loops...)
+		dead := w.in("steady1")[0]
+		dead.Silent = true
+		w.run(time.Hour, loops...)
+		dead.Gone, w.unhealthy = true, 1
+		w.run(time.Hour, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 2, 0)
+		dead.Replicas, w.unhealthy = 0, 0
+		w.run(time.Minute, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 1, 0)
+	})
+}
+
+func TestTheLimitHoldsAndServesTheSmallestPoolFirst(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		for _, loop := range loops {
+			loop.Policy.MaxMachines = 27
+		}
+		w.group("spot4").Size = 2
+		w.machines = slices.DeleteFunc(w.machines, func(m *machine) bool { return slices.Contains(w.in("spot4")[:2], m) })
+		w.advance()
+		w.load = 4000
+		if plan := w.run(time.Hour, loops...); plan.Withheld != 6*8-27 {
+			t.Errorf("%d machines are withheld", plan.Withheld)
+		}
+		w.want(5, 5, 5, 4, 4, 4, 0, 0, 0)
+	})
+}
+
+func TestNothingChangesInADryRunOrInDoubt(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.load, loops[0].DryRun = 4000, true
+		if plan := w.run(time.Minute, loops[0]); len(plan.Steps) != 6 || w.bought != 0 {
+			t.Errorf("a dry run has %d steps, and bought %d machines", len(plan.Steps), w.bought)
+		}
+		status, _ := w.Status(w.t.Context())
+		others := []Group{{Name: "gateways", Size: 1, Max: 9, Machines: []string{"i-other"}}}
+		if _, err := loops[0].Policy.Decide(time.Now(), status, others); !errors.Is(err, errNoMachineKnown) {
+			t.Errorf("another cluster's groups give %v", err)
+		}
+		groups, _ := w.Groups(w.t.Context())
+		status.Cells[0].Planner = 0
+		if _, err := loops[0].Policy.Decide(time.Now(), status, groups); !errors.Is(err, errCellSilent) {
+			t.Errorf("a silent cell gives %v", err)
+		}
+	})
+}
+
+func TestACommandGetsItsWordsWholeAndItsMistakesNamed(t *testing.T) {
+	if err := Command(`f() { [ "$#:$2:$3" = '3:a b:$(x)' ]; }; f`).Remove(t.Context(), "a b", "$(x)"); err != nil {
+		t.Error(err)
+	}
+	for script, want := range map[string]string{
+		`echo no credentials >&2; false`:                     "no credentials",
+		`echo '[{"name": "a", "max": 1, "machine": []}]'; :`: `unknown field "machine"`,
+		`echo '[{"name": "a"}]'; :`:                          "a max of at least 1",
+		`echo '[]'; :`:                                       "no group",
+	} {
+		groups, err := Command(script).Groups(t.Context())
+		if err == nil {
+			err = checkGroups(groups)
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", script, err, want)
+		}
+	}
+}

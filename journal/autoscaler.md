@@ -1,0 +1,32 @@
+# The autoscaler
+
+## The problem
+
+The status said how many machines each pool should have, and nothing bought them. A pool that dried up stayed empty, and nothing turned to on-demand machines before shards parked.
+The danger is the other direction: a program that can end machines can end a cluster.
+
+## Decisions
+
+These come from argument and from a model of a cloud in virtual time (`autoscale/world_test.go`). Nothing here was timed.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How do two autoscalers agree? | They do not. Each step is absolute, and follows from what both can see. What one remembers only makes it wait | A lease in the cluster. It would be lost with the shards just when machines are needed |
+| How does a group shrink? | Only by ending a named machine that is empty | By lowering its size. The cloud then chooses, and an order that is filled at that moment costs a loaded machine |
+| How is a doomed machine replaced at its notice? | The size counts leaving machines, and falls when an empty one is ended | To detach it from its group, as many tools for AWS do. `SIGTERM` is a notice too, and a machine that was only restarted would be an orphan for good |
+| How is the return of a dry pool noticed? | Its order stays, and is the probe | To cancel and order again at intervals, which lowers sizes |
+| When does the fallback start? | As soon as fewer than five spot pools stay | When a pool is known to be dry. That takes minutes, and a shard parks within a notice |
+| Do anchors count as one of the five? | No | Yes. But the fallback's machines take anchors, so buying them would remove the reason to keep them |
+| A machine that never joins | Its pool counts as dry, and it is left alone | To end it. With a wrong prefix or wrong names every machine looks like that, and all shards are healthy, so the whole fleet would go one by one |
+| Which groups are ours? | Those with the prefix and a tag | The prefix alone, which the module's gateways share |
+
+**The price.** If a doomed machine dies before it is seen empty, its group stays one larger, and the spare machine goes an hour later. Unfilled orders count toward `--max-machines`, so under a tight limit a dry pool can crowd out the fallback.
+
+## A wrong guess
+
+My first rule left dry on-demand groups out of the fallback. One that was half filled then had no target, and its machines would have been given back during the drought. Now it keeps its target, and the next group is filled as well.
+
+## Not built
+
+- A driver for Kubernetes.
+- The Terraform module's seeds are single instances with fixed addresses, in no group, so nothing replaces those. The module has no on-demand groups either.
