@@ -20,7 +20,7 @@ func TestFollowingMutants(t *testing.T) {
 		"a repeated change applies again":         {once, edit{shard, "position <= *reached {\n\t\t\tcontinue", "position < *reached {\n\t\t\tcontinue"}},
 		"a child has no pact":                     {once, edit{"redis/command/upkeep.go", "keyspace.PactName, leasesName", "leasesName"}},
 		"a move's source may pass its other half": {once, edit{"ops/follow/across.go", "err = r.flushKey(ctx, []byte(to.name))", "_ = to"}},
-		"the sweep takes a follower's keys":       {lifetimes, edit{door, "(x.Shut && h.Class == keyspace.KeyRows)", "false"}},
+		"the sweep takes a follower's keys":       {lifetimes, edit{door, "x.Shut && h.Class == keyspace.KeyRows", "false"}},
 		"a follower's keys expire":                {lifetimes, edit{"redis/keyspace/head.go", "if x.Following {", "if false {"}},
 		"a command without the flag changes a shut shard": {catcher{follow, "^TestNoClientChangesARowOfAShutShard$", "want"},
 			edit{door, "if len(x.Tx.Changes()) > before.Changes {", "if false {"}},
