@@ -102,7 +102,7 @@ var lastCopyMutants = []struct {
 	{"writes go on once the carrier has gone", []catcher{simulated("TestTheLastCopiesLeaveByAnyVoterThatCanSendThem", "a saved write died")},
 		edit{"core/replica/rescue/carrier.go", "l.shard.state.since != 0 &&", "l.shard.state.since != 0 && l.node.now-l.shard.state.since < 9*time.Second &&"}},
 	{"a voter that stays goes on waiting for a former leader", []catcher{simulated("TestTheLastCopiesLeaveToAVoterThatWaitsForAFormerLeader", "a saved write died")},
-		edit{"core/replica/host.go", "r.rescue.QuestionQuietLeader(h.auditAt)", ""}},
+		edit{"core/replica/upkeep.go", "r.rescue.QuestionQuietLeader(round)", ""}},
 	{"a voter that stays asks only the members that it knows", []catcher{simulated("TestTheLastCopiesLeaveByAMemberThatTheLastVoterDoesNotKnow", "a saved write died")},
 		edit{"core/replica/elect/campaign.go", "e.group.OnCampaign()", ""}},
 	{"a salvaged copy lacks the tail of the log", []catcher{simulated("TestTheLastCopiesAreSalvaged", "a saved write died")},

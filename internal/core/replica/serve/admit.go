@@ -53,7 +53,7 @@ func (l *Leader) admit(q *request, c cost) verdict {
 	case full && (grows(c.effects) || (overwrites(c.effects) && l.office.Choked())):
 		return noSpace
 	case c.added > 0 && !l.sweep.debtLimit(full).Admits(int(l.sweep.debt), c.added):
-		f.sweepSoon()
+		l.sweep.reviewSoon()
 		return tooBusy
 	case !f.Memory.Unsaved.Admits(max(f.room.unsaved, l.office.Unapplied()), c.logged),
 		!f.Memory.Backlog.Admits(f.host.Backlog(), c.logged),

@@ -32,16 +32,17 @@ func (a *alarms) note(at cluster.Millis, row []byte) {
 
 // noteAlarm takes in that there may be one at some time, unless that is zero.
 func (s *sweep) noteAlarm(at cluster.Millis) {
-	if s.alarms.note(at, nil); at != 0 {
-		s.leader.front.nextSweep = min(s.leader.front.nextSweep, max(s.alarmAt(), s.leader.front.now+TickInterval))
+	s.alarms.note(at, nil)
+	if at != 0 {
+		s.reviewBy(max(s.alarmAt(), s.leader.front.now+TickInterval))
 	}
 }
 
-// alarmAt returns when to take a step for the alarms, or a time after the next upkeep.
+// alarmAt returns when to take a step for the alarms, or never.
 func (s *sweep) alarmAt() time.Duration {
 	f := s.leader.front
 	if (s.alarms.next == 0 && len(s.alarms.found) == 0) || !s.leader.mayWrite() {
-		return f.now + SlowInterval
+		return never
 	} else if len(s.alarms.found) > 0 {
 		return f.now
 	}

@@ -80,7 +80,8 @@ func (s *sweep) prepareStep(call *eval.Call) (limit int) {
 func (s *sweep) endStep() {
 	l := s.leader
 	f := l.front
-	s.running, f.nextSweep = false, f.now
+	s.running = false
+	s.reviewBy(f.now)
 	if s.endsPass && len(s.found) == 0 {
 		l.openBatch(l.shard.time())
 		l.tip.NextExpiry, s.finished, s.endsPass, s.debt = s.nextExpiry, f.now, false, 0
@@ -93,7 +94,7 @@ func (s *sweep) endStep() {
 // dropStep ends a step that came to nothing. The sweep's own pace brings it back.
 func (s *sweep) dropStep() {
 	s.running = false
-	s.leader.front.sweepSoon()
+	s.reviewSoon()
 }
 
 // searchTask is a search as a job.
@@ -228,6 +229,7 @@ func (t *removalTask) finish(call *eval.Call) {
 		if *s.inHand() = slices.Concat(t.passed, t.garbage); !s.inQueue && !s.forAlarms {
 			s.debt, s.rich = debt, s.rich || removed >= richRows || freed >= richBytes
 			s.pay(freed)
+			l.front.sweeps.hurrySlow(removed)
 		}
 		s.endStep()
 		l.proposeIfFull()
