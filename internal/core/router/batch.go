@@ -83,6 +83,7 @@ func (r *Router) pass(first *call, passed *lines) (calls int) {
 			r.place(c)
 		default:
 			longest.lineUp(c)
+			r.waits.Add(1)
 		}
 		c = next
 	}

@@ -81,6 +81,9 @@ type wait struct {
 	held time.Duration
 }
 
+// Waits counts the times that a call has had to line up. Any goroutine may call it.
+func (r *Router) Waits() uint64 { return r.waits.Load() }
+
 // waitClock stands still during the router's own stalls.
 func (r *Router) waitClock() time.Duration { return r.now.Mono - r.fleet.stalls.total }
 

@@ -28,11 +28,13 @@ func (a *arrivals) look(started time.Time, giveUpClosed func() (queued bool)) {
 	}
 }
 
-// admit runs accept, which takes the first of the queue and watches it, and returns from when that one may have been overtaken, or zero.
-func (a *arrivals) admit(accept func()) (overtakenAt time.Duration) {
-	a.steps.Add(1)
-	accept()
-	a.steps.Add(1)
+// begin comes before connections are taken from the kernel's queue, and end once all of those are watched or closed.
+func (a *arrivals) begin() { a.steps.Add(1) }
+func (a *arrivals) end()   { a.steps.Add(1) }
+
+// watched follows the watching of one, and returns from when it may have been overtaken, or zero.
+func (a *arrivals) watched() (overtakenAt time.Duration) {
+	a.steps.Add(2)
 	return time.Duration(a.overtakenAt.Load())
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
 	"net"
@@ -22,7 +23,7 @@ const (
 	linger = time.Second
 )
 
-// client drives one connection, and is its conn.Host. Unless it is polled, one goroutine reads its socket and another writes it.
+// client drives one connection, and is its conn.Host. Unless it is polled, one goroutine reads its socket and another writes it. A polled one has none of its own.
 // Whoever has an event gives the connection its turn, so a command passes through no further goroutine.
 type client struct {
 	server *server
@@ -45,10 +46,10 @@ type client struct {
 	timer  *time.Timer
 	wakeAt time.Duration
 	spare  []func()
-	// If it is polled, wanted is the read to make, and stuck is output that has been written up to stuckAt.
-	wanted  conn.Read
-	stuck   []byte
-	stuckAt int
+	// askedAt is when input first came after the last output, or zero.
+	askedAt time.Duration
+	// If it is polled, wanted is the read to make.
+	wanted conn.Read
 
 	// mail has the events that were posted during another's turn. So the router's goroutine never waits for a connection.
 	mailLock sync.Mutex
@@ -60,7 +61,7 @@ type client struct {
 }
 
 func newClient(s *server, id int64, socket net.Conn) *client {
-	c := &client{server: s, id: id, socket: socket, reads: make(chan conn.Read, 1), output: make(chan struct{}, 1), wakeAt: conn.Never}
+	c := &client{server: s, id: id, socket: socket, wakeAt: conn.Never}
 	c.meter.Conn, c.meter.segment = socket, segmentOf(socket)
 	if c.stream = &c.meter; s.TLS != nil {
 		c.stream, c.meter.records = tls.Server(c.stream, s.TLS), &records{}
@@ -69,6 +70,8 @@ func newClient(s *server, id int64, socket net.Conn) *client {
 	if polled, ok := socket.(*poller.Conn); ok && poller.Notifies && s.TLS == nil {
 		c.polled, c.meter.polled = polled, polled
 		polled.OnInput(func() { s.crew.add(c) })
+	} else {
+		c.reads, c.output = make(chan conn.Read, 1), make(chan struct{}, 1)
 	}
 	return c
 }
@@ -119,12 +122,15 @@ func (c *client) carryOut(state conn.State) (wrote bool) {
 	case c.done:
 		return false
 	case state.Done:
-		if c.done = true; c.polled != nil {
-			c.leaveCrew()
-		}
-		close(c.reads)
-		if c.wakeWriter(); c.timer != nil {
+		c.done = true
+		if c.timer != nil {
 			c.timer.Stop()
+		}
+		if c.polled != nil {
+			c.leaveCrew()
+		} else {
+			close(c.reads)
+			c.wakeWriter()
 		}
 		return false
 	case state.Jammed && c.socket.Close() == nil: // which fails the write under way
@@ -132,6 +138,9 @@ func (c *client) carryOut(state conn.State) (wrote bool) {
 	}
 	if state.Read.Space != nil {
 		c.wantRead(state.Read)
+	}
+	if state.Output {
+		c.askedAt = 0
 	}
 	if state.Output && c.polled == nil {
 		c.wakeWriter()
@@ -219,26 +228,40 @@ func (c *client) Addresses() (remote, local string) {
 	return c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
 }
 
-// serve returns once the connection has ended.
-func (c *client) serve() {
+// start begins to serve the connection.
+func (c *client) start() {
+	_ = transport.LimitUnsent(c.socket, writeBytes) // on failure, so will the first read
+	if c.polled != nil {
+		c.tick()
+		return
+	}
+	go func() {
+		var reader sync.WaitGroup
+		reader.Go(c.readInput)
+		c.tick()
+		c.writeReplies()
+		c.end(reader.Wait)
+	}()
+}
+
+// end closes a connection that is done. Closing with input unread resets the connection, and can destroy
+// replies on their way. So it waits for the rest of the input to be discarded, until the socket's deadline.
+func (c *client) end(awaitDiscard func()) {
 	defer c.server.forget(c)
 	defer c.socket.Close()
-	_ = transport.LimitUnsent(c.socket, writeBytes) // on failure, so will the first read
-	var reader sync.WaitGroup
-	reader.Go(c.readInput)
-	c.tick()
-	c.writeReplies()
-	// Closing with input unread resets the connection, and can destroy replies on their way.
 	ending, until, left := c.stream, time.Now(), false
-	if c.do(func() { left = c.conn.Left() }); c.server.TLS == nil {
+	c.do(func() { left = c.conn.Left() })
+	if c.server.TLS == nil {
 		ending = c.socket
 	}
 	if half, ok := ending.(interface{ CloseWrite() error }); ok && !left && half.CloseWrite() == nil {
 		until = time.Now().Add(linger)
 	}
 	_ = c.socket.SetReadDeadline(until)
-	reader.Wait()
+	awaitDiscard()
 }
+
+func (c *client) discardInput() { _, _ = io.Copy(io.Discard, c.socket) }
 
 // input is what one read has brought.
 type input struct {
@@ -262,7 +285,7 @@ func (c *client) readInput() {
 		}
 		c.take(&in)
 	}
-	_, _ = io.Copy(io.Discard, c.socket)
+	c.discardInput()
 }
 
 // take hands the connection its input, which must have been followed by a look.
@@ -272,6 +295,7 @@ func (c *client) take(in *input) {
 		return
 	}
 	c.do(func() {
+		c.askedAt = cmp.Or(c.askedAt, in.arrival.At)
 		c.conn.Receive(in.n, in.arrival)
 		c.conn.Handle()
 	})
@@ -282,6 +306,7 @@ func (c *client) endInput(err error) {
 		c.server.handshakes.Note(c.socket.RemoteAddr(), err)
 	}
 	c.do(func() {
+		c.noteClose()
 		if c.server.lastHeard.Load() != c.id { // see noteHeard
 			c.conn.HangUp()
 		}
@@ -290,31 +315,44 @@ func (c *client) endInput(err error) {
 	})
 }
 
+// hangUp is for a turn, once a look has seen the client's close.
+func (c *client) hangUp() {
+	c.noteClose()
+	c.conn.HangUp()
+}
+
+func (c *client) noteClose() {
+	if c.askedAt != 0 && c.server.Mono()-c.askedAt >= conn.FreshFor {
+		c.server.abandoned.Add(1)
+	}
+	c.askedAt = 0
+}
+
 func (c *client) writeReplies() {
 	for done := false; !done; {
 		c.writerWaits.Store(true)
 		<-c.output
 		c.writerWaits.Store(false)
 		var out []byte
-		var from int
-		c.do(func() {
-			if out, from, done, c.stuck = c.stuck, c.stuckAt, c.done, nil; out == nil {
-				out, from = c.conn.Output(), 0
-			}
-		})
-		for ; out != nil; from = 0 {
-			err := c.write(out[from:])
-			if err != nil {
-				c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
-			}
-			c.do(func() {
-				if err != nil {
-					c.drop()
-				}
-				c.conn.Wrote(out)
-				out = c.conn.Output()
-			})
+		c.do(func() { out, done = c.conn.Output(), c.done })
+		c.writeAll(out, 0)
+	}
+}
+
+// writeAll writes some output from a place on, and then any more that the connection has.
+func (c *client) writeAll(out []byte, from int) {
+	for ; out != nil; from = 0 {
+		err := c.write(out[from:])
+		if err != nil {
+			c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
 		}
+		c.do(func() {
+			if err != nil {
+				c.drop()
+			}
+			c.conn.Wrote(out)
+			out = c.conn.Output()
+		})
 	}
 }
 

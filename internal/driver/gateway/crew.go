@@ -25,6 +25,27 @@ type crew struct {
 	// The last of the idle workers is called first, since its stack is the warmest.
 	idle      []chan struct{}
 	dismissed bool
+	// taken counts the clients that workers have had. Each of awaited is closed when that reaches its count.
+	taken   int
+	awaited []awaited
+}
+
+type awaited struct {
+	taken   int
+	reached chan struct{}
+}
+
+// await returns once the clients that are due now have had their turns begun.
+func (w *crew) await() {
+	w.mu.Lock()
+	if w.due.Len() == 0 {
+		w.mu.Unlock()
+		return
+	}
+	reached := make(chan struct{})
+	w.awaited = append(w.awaited, awaited{w.taken + w.due.Len(), reached})
+	w.mu.Unlock()
+	<-reached
 }
 
 // add has a client served in a round that begins later.
@@ -63,6 +84,11 @@ func (w *crew) work() {
 			// Its share leaves some for every processor, since one pipeline's turn can take as long as a hundred commands'.
 			for range min((w.due.Len()-1)/threads.Processors()+1, roundClients) {
 				round = append(round, w.due.PopFront())
+			}
+			w.taken += len(round)
+			for len(w.awaited) > 0 && w.awaited[0].taken <= w.taken {
+				close(w.awaited[0].reached)
+				w.awaited = w.awaited[1:]
 			}
 			w.callAndUnlock()
 			for _, c := range round {

@@ -17,6 +17,12 @@ func (*hangups) close() {}
 
 func (*port) awaitArrival() {}
 
+func (*port) hasArrival() bool { return false }
+
+func (p *port) accept() (newcomer, error) { return acceptFrom(p) }
+
+func abandoned(net.Conn) bool { return false }
+
 func (*hangups) watch(net.Conn, int64) error { return nil }
 
 func (*hangups) each(func(int64, bool)) bool { return false }

@@ -63,6 +63,7 @@ func (s *server) registerMetrics() {
 		counter("spotkv_gateway_transactions_total", "Attempts at transactions and batches across shards, by outcome.", prometheus.Labels{"outcome": outcome},
 			func() int64 { return int64(count(totals().Transactions)) })
 	}
+	counter("spotkv_gateway_abandoned_connections_total", "Connections that clients closed after waiting for a reply for 100 ms or more.", nil, s.abandoned.Load)
 	counter("spotkv_gateway_dropped_clients_total", "Slow or idle clients disconnected because memory was short.", nil, s.dropped.Load)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_held_bytes", Help: "Memory held for requests and unread replies."}, func() float64 { return float64(totals().HeldBytes) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "spotkv_gateway_clients", Help: "Open connections from clients."}, func() float64 { return float64(totals().Clients) })

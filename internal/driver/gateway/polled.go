@@ -1,7 +1,7 @@
 package gateway
 
-// The crew reads a polled client's socket, and whoever has its turn writes it. Its own goroutines are
-// left with what must wait: a write that the socket did not take whole, and the end.
+// The crew reads a polled client's socket, and whoever has its turn writes it. A goroutine is started
+// only for what must wait: a write that the socket did not take whole, and the end.
 
 // serveRound reads the clients that have input, and then gives each a turn.
 func (s *server) serveRound(round []*client) {
@@ -40,23 +40,20 @@ func (c *client) tryRead() (in input) {
 	return in
 }
 
-// tryWrite reports whether the socket has taken all the output. The writer gets what it has not, and any error.
+// tryWrite reports whether the socket has taken all the output. A goroutine gets what it has not, and any error.
 func (c *client) tryWrite() bool {
 	out := c.conn.Output()
 	if n, _ := c.polled.TryWrite(out); n < len(out) {
-		c.stuck, c.stuckAt = out, n
-		c.wakeWriter()
+		go c.writeAll(out, n)
 		return false
 	}
 	c.conn.Wrote(out)
 	return true
 }
 
-// leaveCrew gives the reading to the client's own goroutine.
+// leaveCrew is for a connection that is done.
 func (c *client) leaveCrew() {
 	c.polled.OnInput(nil)
-	if c.meter.polled = nil; c.wanted.Space != nil {
-		c.reads <- c.wanted
-		c.wanted.Space = nil
-	}
+	c.wanted.Space = nil
+	go c.end(c.discardInput)
 }

@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"errors"
 	"net"
 	"os"
-	"sync"
-	"time"
 )
 
 // port is one of a gateway's listening sockets.
@@ -24,19 +21,4 @@ type port struct {
 func (p *port) close() {
 	p.Close()
 	p.file.Close()
-}
-
-// acceptAll serves each of a port's connections, until it is closed.
-func (s *server) acceptAll(p *port, running *sync.WaitGroup) {
-	for {
-		switch c, err := s.accept(p); {
-		case errors.Is(err, net.ErrClosed):
-			return
-		case err != nil: // out of descriptors, most likely
-			s.Log.Warn("cannot accept a client", "error", err)
-			time.Sleep(acceptPause)
-		case c != nil:
-			running.Go(c.serve)
-		}
-	}
 }

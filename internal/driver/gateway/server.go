@@ -26,7 +26,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/driver/credentials"
-	"github.com/spotkv/spotkv/internal/driver/poller"
 	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
@@ -40,8 +39,6 @@ const (
 // DefaultWriteHold is how long a gateway should have a write tried. It outlasts the 2 s for which a shard may be
 // unavailable, and ends before the 3 s after which go-redis would send the write again as a new one.
 const DefaultWriteHold = 2500 * time.Millisecond
-
-const acceptPause = 50 * time.Millisecond
 
 // Backend carries calls to shards. A *dispatch.Dispatcher is one.
 type Backend interface {
@@ -80,6 +77,8 @@ type Options struct {
 	Hotspots func() (string, error)
 	// ReportUsage, if set, is told what the clients have seen, every wire.UsageInterval.
 	ReportUsage func(*wire.Usage)
+	// Waits, if set, counts the calls that have had to wait for a window.
+	Waits func() uint64
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -122,7 +121,11 @@ type server struct {
 	// lastHeard is the connection that was last accepted or read from.
 	lastHeard atomic.Int64
 
+	// running counts the clients that have not ended.
+	running sync.WaitGroup
+
 	dropped       atomic.Int64 // clients, for hoarding
+	abandoned     atomic.Int64 // connections, by clients that were kept waiting
 	reads, writes prometheus.Observer
 	handshakes    *credentials.HandshakeLog
 
@@ -160,6 +163,9 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	if o.Memory.Heap == 0 {
 		o.Memory = budget.ForGateway(DefaultMemory)
 	}
+	if o.Waits == nil {
+		o.Waits = func() uint64 { return 0 }
+	}
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -194,17 +200,17 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	go s.dropHoarders(serving)
 	go s.reportUsage(serving)
 	go s.followUsers(serving)
-	var accepting, running sync.WaitGroup
+	var accepting sync.WaitGroup
 	for _, p := range ports {
-		accepting.Go(func() { s.acceptAll(p, &running) })
+		accepting.Go(func() { s.acceptAll(p) })
 	}
 	accepting.Wait()
-	s.drain(&running)
+	s.drain()
 	return nil
 }
 
 // drain returns once every connection has ended, or at the limit.
-func (s *server) drain(running *sync.WaitGroup) {
+func (s *server) drain() {
 	s.shared.Stop()
 	limit := time.After(conn.DrainLimit)
 	for _, c := range s.allClients() {
@@ -212,7 +218,7 @@ func (s *server) drain(running *sync.WaitGroup) {
 	}
 	ended := make(chan struct{})
 	go func() {
-		running.Wait()
+		s.running.Wait()
 		for until := time.Now().Add(linger); s.shared.Listening() && time.Now().Before(until); { // or its subscribers would count for a while
 			time.Sleep(time.Millisecond)
 		}
@@ -227,33 +233,7 @@ func (s *server) drain(running *sync.WaitGroup) {
 	}
 }
 
-// accept waits for a connection. It returns no client for one that was turned away.
-func (s *server) accept(p *port) (c *client, err error) {
-	p.awaitArrival()
-	overtakenAt := p.arrivals.admit(func() {
-		var socket net.Conn
-		if socket, err = acceptPolled(p); err == nil {
-			c = s.admit(socket, p.clustered)
-		}
-	})
-	if overtakenAt != 0 {
-		s.lastHeard.Store(0) // so its own close counts: see noteHeard
-		if c != nil {
-			c.do(func() { c.conn.Unwatched(overtakenAt) })
-		}
-	}
-	return c, err
-}
-
-// acceptPolled moves a new connection to the process's poller.
-func acceptPolled(listener net.Listener) (net.Conn, error) {
-	socket, err := listener.Accept()
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		return poller.Take(tcp)
-	}
-	return socket, err
-}
-
+// admit returns no client for a connection that is turned away.
 func (s *server) admit(socket net.Conn, clustered bool) *client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -274,6 +254,7 @@ func (s *server) admit(socket net.Conn, clustered bool) *client {
 		return nil
 	}
 	c := newClient(s, s.lastID, socket)
+	s.running.Add(1)
 	if clustered {
 		c.conn.ServeAsCluster()
 	}
@@ -281,6 +262,13 @@ func (s *server) admit(socket net.Conn, clustered bool) *client {
 		s.strangers.PushBack(c.id)
 	}
 	return c
+}
+
+// room returns how many more clients there may be.
+func (s *server) room() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.MaxClients - len(s.clients)
 }
 
 // oldestStranger returns the oldest connection that has never given a password, or nil. The lock must be held.
@@ -298,6 +286,7 @@ func (s *server) forget(c *client) {
 	defer s.mu.Unlock()
 	delete(s.clients, c.id)
 	c.conn.Close()
+	s.running.Done()
 }
 
 func (s *server) allClients() []*client {

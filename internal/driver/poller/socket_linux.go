@@ -39,6 +39,11 @@ func take(from syscall.Conn, events uint32) (*Socket, error) {
 		return nil, errors.Join(closed, os.NewSyscallError("copy a descriptor", err))
 	}
 	_ = unix.SetNonblock(fd, false) // fails only on a bad descriptor
+	return adopt(fd, events)
+}
+
+// adopt takes a descriptor that blocks, and closes it on failure.
+func adopt(fd int, events uint32) (_ *Socket, err error) {
 	s := &Socket{file: os.NewFile(uintptr(fd), "socket")}
 	s.raw, _ = s.file.SyscallConn()
 	if s.Watch, err = watch(fd, events); err != nil {
@@ -85,14 +90,20 @@ type direction struct {
 // Take takes over a connection, and closes Go's.
 func Take(tcp *net.TCPConn) (*Conn, error) {
 	defer tcp.Close()
-	s, err := take(tcp, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLPRI)
+	s, err := take(tcp, connEvents)
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Socket: s, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	return newConn(s, tcp.LocalAddr(), tcp.RemoteAddr()), nil
+}
+
+const connEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLPRI
+
+func newConn(s *Socket, local, remote net.Addr) *Conn {
+	c := &Conn{Socket: s, local: local, remote: remote}
 	c.in.init(s.Readable, unix.SYS_RECVFROM, unix.MSG_DONTWAIT)
 	c.out.init(s.writable, unix.SYS_SENDTO, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	return c, nil
+	return c
 }
 
 func (d *direction) init(news chan struct{}, trap, flags uintptr) {
