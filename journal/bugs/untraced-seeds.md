@@ -79,3 +79,10 @@ Of 25,990 seeds from 31400000000, ten failed. None lost a write or gave a wrong 
 | 31400019108, 31400006858 | A large value made a machine look dead | Open. The planner moved leaders and members while the value was on its way, and a member's Pongs were over 150 ms late. It looks like [the second crossing](large-values-on-thin-links.md), but I did not follow the frames |
 | 31400008688 | A shard was parked needlessly | Open. Six notices came at once, on links of 6 kB/s. Within 17 ms a voter with 120 s was replaced by a standby with 120 s, and then dropped, though three others had only 30 s. The planner probably knew only that one notice. The copy that was then needed did not end in time |
 | 31400010424 | A shard was parked needlessly | Open. Every machine had a notice, and disks were 77% full. The shard had lacked a voter for 37 s. Eight seconds before a deadline it dropped a voter with a week left, probably to make room for another shard, and its own next copy came too late |
+
+## Open since then
+
+| Seed | Commit | What failed | Cause |
+|---|---|---|---|
+| 33578390190 | `bc6012a0` | Two machines run as one node | [Lone twins](lone-twins.md) in a cell that was still gathering machines, whose addresses were then swapped. Neither holds a replica |
+| 33580230828 | `9eac9a09` | No leader | A wave took four of six machines, and three of their replacements lost power 6 s later. The atlas still lists the four, which no table has, so they count as later machines that must be heard. The row keeps them for as long as a shard has no leader. It is one more [needless wait](orderly-reboot-waits-for-others.md) |

@@ -199,7 +199,10 @@ func (w *world) doMachine(verb string, m *machine) {
 		m.replica().Rows().Scan(m.replica().span, func(_, _ []byte) bool { count++; return true })
 		w.say("rows on %s: %d", m.Addr, count)
 	case "needed":
-		w.say("%s would outbid a twin: %t", m.Addr, h.Needed(func(id cluster.NodeID, _ wire.AdmittedReplica) bool { return !h.Roster.Get(id).Silent() }))
+		otherAnswers := func(id cluster.NodeID, _ wire.AdmittedReplica) bool {
+			return id != h.self().ID && !h.Roster.Get(id).Silent()
+		}
+		w.say("%s would outbid a twin: %t", m.Addr, h.Needed(otherAnswers))
 	case "remembered":
 		w.say("%s remembers replies: %t", m.Addr, h.Usage().Remembered > 0)
 	case "jobs":

@@ -9,9 +9,12 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/core/replica"
 )
 
 const copyLeads = "a copy has elected a leader"
+
+func isAdmitted(r *replica.Replica) bool { return !r.Doubtful() }
 
 func leadsAny(machines []*machine) bool {
 	return slices.ContainsFunc(machines, func(m *machine) bool { return m.up() && m.node.Stats().Leaders > 0 })
@@ -78,10 +81,18 @@ func TestACopyOfAWholeCellGivesWayOnContact(t *testing.T) {
 				}
 				meanwhile(s, taken.of, twins)
 				mend()
+				// Once most originals run, they rightly admit the copy of one that is still off.
+				replaced := map[*machine]bool{}
+				s.await(time.Minute, func() bool {
+					off := slices.DeleteFunc(slices.Clone(taken.of), (*machine).up)
+					for _, m := range off {
+						replaced[m] = len(off) <= len(taken.of)/2 && m.twin.up() && slices.ContainsFunc(m.twin.node.Replicas(), isAdmitted)
+					}
+					return len(off) == 0
+				})
 				s.pass(time.Minute)
 				for i, m := range taken.of {
-					// The last of a slow start finds that the others have admitted its copy.
-					if m.id != ids[i] && (name != "as the cell starts slowly" || i < 5) {
+					if m.id != ids[i] && !replaced[m] {
 						fail("an original has given way to its copy", "%s", m.name)
 					} else if m.twinned() {
 						fail("a copy runs on beside its original", "%s", m.name)
