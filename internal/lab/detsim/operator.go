@@ -120,9 +120,7 @@ func (w *world) gather() {
 func (w *world) gatherFleet(fleet []cluster.Machine) {
 	w.operator = operator{host: w.newHost("op"), id: cluster.NodeID(w.rand.Uint64())}
 	w.newProcess(&w.operator.host).logic = &w.operator
-	for _, facts := range fleet {
-		w.addMachine(facts)
-	}
+	w.addFounders(fleet)
 	var seen *wire.Description
 	if !w.await(10*time.Second, func() (ok bool) {
 		seen, ok = ask[*wire.Description](w, w.machines[0], &wire.Describe{})
