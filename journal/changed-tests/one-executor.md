@@ -14,3 +14,5 @@ See [the design](../one-executor.md), and [hidden tokens](../bugs/write-in-doubt
 | The plant "a seat that is never left" | Showed as a line that was left at the end | Shows sooner, as a command that is never answered. A second plant keeps the check at the end honest |
 | `TestAPipelineOfBulkCommandsIsServedWhole`, `TestTermAPipelineOfBulkCommandsOutlastsItsClient` | Their shards were just slow | Their shards also say that they have worked for half of that time, as real ones do. The gateway no longer guesses that from the command |
 | `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` | An expected failure | `TestSlowScriptsInAPipelineAreNotTakenForStalls`, on such shards |
+
+**Checked** by a model that did not write the change, by the diffs of the last three commits. The tests are as strict, and those of hidden tokens stricter. One case is no longer played: bulk commands on shards that do not say how long they worked, as nodes of release 0.9 do not.
