@@ -13,7 +13,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
-	"github.com/spotkv/spotkv/internal/driver/poller"
 )
 
 const (
@@ -109,13 +108,6 @@ func (t *Transport) serve(c *conn, s *socket, stream net.Conn) error {
 	return err
 }
 
-// noteLateness leaves out large frames, whose time is that of their own bytes, and those that say no time.
-func noteLateness(path *poller.Path, f *wire.Frame) {
-	if f.Sent != 0 && !f.Arriving && f.Size() < wire.LargeBytes {
-		path.Arrived(time.Duration(f.Sent) * time.Microsecond)
-	}
-}
-
 func (t *Transport) deliverAll(c *conn) error {
 	size := readBufferBytes
 	if c.peerKey == nil {
@@ -124,7 +116,6 @@ func (t *Transport) deliverAll(c *conn) error {
 	in, packets := bufio.NewReaderSize(c.stream, size), wire.Receiver{Room: &t.receiving}
 	defer packets.Close()
 	var told time.Time
-	var path poller.Path
 	for t.ctx.Err() == nil && !c.isRevoked() {
 		f, err := packets.Next(in)
 		if err == nil {
@@ -135,7 +126,6 @@ func (t *Transport) deliverAll(c *conn) error {
 		}
 		c.used.Store(true)
 		c.heard.Store(true)
-		noteLateness(&path, f)
 		t.acks.heard(c)
 		c.unanswered.Store(0)
 		c.bypassed.Store(false)

@@ -225,7 +225,7 @@ func TestADatagramKeepsItsHeaderWithoutRepeatingIt(t *testing.T) {
 		for f := node.next(t); ; f = node.next(t) {
 			if f.Requests[0].Seq < seq {
 				continue
-			} else if header.Sent, header.Tick = sent.Sent, sent.Tick; f.Header != header {
+			} else if header.Tick = sent.Tick; f.Header != header {
 				t.Fatalf("sent %+v, and got %+v", header, f.Header)
 			}
 			break
