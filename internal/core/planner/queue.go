@@ -168,6 +168,9 @@ func (p *Planner) serve(from ticket, last class) (after ticket) {
 	})
 	var previous ticket
 	for _, t := range q.stretch {
+		if t.class == leadership {
+			continue // see moveLeaders
+		}
 		inBatch := t.class == promotion && t.batch == previous.batch
 		inPace := p.pacing.credit >= 1 && float64(len(q.sent)) < changesPerMachine*float64(len(p.fleet.machines))
 		if len(p.out) >= orderBudget || (t.class != rescue && !inBatch && !inPace) {
@@ -193,7 +196,7 @@ func (p *Planner) heldBack(c class) bool {
 // mayStart reports whether a step's machines have room for it, and no earlier class waits for them.
 func (p *Planner) mayStart(s *shard, next step) bool {
 	switch {
-	case next.action == 0 || p.heldBack(next.class):
+	case next.action == 0 || next.class == leadership || p.heldBack(next.class):
 		return false
 	case next.action == wire.SplitShard:
 		return p.now >= s.leader.splitsAt
@@ -213,7 +216,7 @@ func (p *Planner) send(s *shard, next step) {
 	}
 	o := next.order
 	o.at = p.now
-	if next.class != rescue || p.pacing.credit >= 1 {
+	if next.class != leadership && (next.class != rescue || p.pacing.credit >= 1) {
 		p.pacing.credit--
 	}
 	p.update(s, func() { s.order = o })
@@ -227,7 +230,7 @@ func (p *Planner) send(s *shard, next step) {
 			out.Guest = new(o.to.Machine.Machine)
 		}
 	case wire.MoveLeader:
-		out.Node, p.leaderAt = o.to.ID, p.now+leaderGap
+		out.Node = o.to.ID
 	default:
 	}
 	p.out = append(p.out, out)
