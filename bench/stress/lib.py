@@ -119,3 +119,7 @@ class Cluster:
 
     def metrics(self, number: int) -> dict[str, float]:
         return {name: float(value) for name, value in re.findall(r"^(\w\S*) (\S+)$", self.get(number, "/metrics").decode(), re.M)}
+
+    def summed(self, metric: str) -> float:
+        """Adds a metric up over the nodes."""
+        return sum(self.metrics(i).get(metric, 0) for i in range(self.nodes))

@@ -24,7 +24,7 @@ const (
 
 const (
 	burstWait    = 800 * time.Millisecond
-	overloadWait = 150 * time.Millisecond
+	overloadWait = 100 * time.Millisecond
 	// A line that has refused a call lets none wait beyond overloadWait, until it has refused none for overloadMemory.
 	overloadMemory = 2 * time.Second
 	// A place that goes to an Overdue call counts as overdueCost places, when the lines take turns.
@@ -116,7 +116,11 @@ func (ls *lines) lineUp(c *call) {
 	l.kept.of, l.fresh.of = ls, ls
 	l.turn = max(l.turn, ls.turn) // an empty line saves no turns
 	c.servedBefore = ls.served
-	l.fresh.join(c, c.joined)
+	if c.held >= overloadWait { // it was kept in its cell's lines
+		l.kept.join(c, c.joined)
+	} else {
+		l.fresh.join(c, c.joined)
+	}
 }
 
 // recentRate returns the calls a second that have lately had their turn.

@@ -219,6 +219,9 @@ func (p *pipeline) start(ops []*op) {
 		p.startJob(b, deadline)
 		return
 	}
+	if p.turnsAway(b) {
+		return
+	}
 	shared := txn.Request{Deadline: deadline, Patience: p.patienceOf(first), Roams: b.roams}
 	shared.SmallReply = !p.mayBeWhole(first) || (!first.large && !p.shared.finishes(lightBytes))
 	if p.fence != nil {

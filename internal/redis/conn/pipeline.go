@@ -165,8 +165,10 @@ type pipeline struct {
 
 	spareOps     []*op
 	spareBatches []*batch
-	picked       []*op
-	calls        []router.Call
+	// takenIn means that it counts in the intake.
+	takenIn bool
+	picked  []*op
+	calls   []router.Call
 }
 
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
@@ -324,6 +326,7 @@ func (p *pipeline) advance() {
 		*o = op{}
 		keep(&p.spareOps, o)
 	}
+	p.leaveIntake()
 	if p.broken {
 		p.out = nil
 	}
