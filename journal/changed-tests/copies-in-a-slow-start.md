@@ -7,3 +7,5 @@
 **The change.** An original may give way only if its copy was admitted while it was still off, and while at least half of the originals ran. The last one is no longer excused without that, and the other five cases excuse nobody, as before.
 
 It still fails in about one deal of sixteen, by [a bug](../bugs/original-outbids-for-ever.md).
+
+**Checked** by a model that did not write the change, by reading: stricter for the last original and for the other five cases. It is wider only for a copy that a running majority has admitted, which the protocol allows.
