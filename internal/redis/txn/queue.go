@@ -32,6 +32,7 @@ func (a *attempt) enqueue(then func()) {
 			reply := wire.DecodeStepReply(r.Body)
 			if far = far || reply.Ahead > wire.NearTurn; a.step.Ticket == 0 {
 				ticket, a.ahead = max(ticket, reply.Ticket), max(a.ahead, reply.Ahead)
+				a.visits[p.index].ahead = reply.Ahead
 			}
 			if reply.Ahead > 0 {
 				c.crowded.keep(p.shard, c.mono()+remembered)
@@ -44,9 +45,10 @@ func (a *attempt) enqueue(then func()) {
 	}
 	a.round(asks, func() {
 		a.step.Ticket, a.drewAt = ticket, cmp.Or(a.drewAt, c.mono())
+		a.noteJam()
 		if err := a.obstacle(); err != nil {
 			a.giveUp(func() { a.fail(err) })
-		} else if far {
+		} else if far && !a.leaveLongQueue() {
 			a.enqueue(then)
 		} else {
 			a.board()

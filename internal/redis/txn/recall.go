@@ -89,7 +89,7 @@ func (a *attempt) recall() {
 	var asks []ask
 	for i, p := range a.plan.parts {
 		v := &a.visits[i]
-		if v.try < trySaved || v.recalled {
+		if v.try < trySaved || v.recalled || !a.mayRecall(p) {
 			continue
 		}
 		v.recalled, v.busy = true, true
@@ -200,6 +200,7 @@ func (a *attempt) checkPace() {
 			c.away.keep(p.shard, c.mono()+awayFor)
 		}
 	}
+	a.noteJam()
 	if a.isCarrier() {
 		a.callOff(func() { a.stream.finish(a.run) })
 		return

@@ -3,7 +3,10 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -82,6 +85,41 @@ func TestReadsOfKeysThatAlwaysChangeTakeARoundEach(t *testing.T) {
 		if took := time.Since(began); took != 4*time.Millisecond {
 			t.Errorf("they took %v", took)
 		}
+	})
+}
+
+// Each turn on the two shared keys takes 0.1 s, so a train waits for seconds.
+func TestLongPipelinesLeaveTrainsThatHaveJammed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gateways, each = 40, 5
+		w := newTimedWorld(t, 8)
+		k := w.keysApart(2)
+		w.fault = func(router.Call, *wire.Step) (bool, error) {
+			time.Sleep(50 * time.Millisecond)
+			return false, nil
+		}
+		var group sync.WaitGroup
+		for g := range gateways {
+			other, options := &world{T: t}, w.options
+			options.Session, options.WriteHold = uint64(2+g), 2500*time.Millisecond
+			other.Coordinator = New(w.cluster, options)
+			group.Go(func() {
+				for range each {
+					for _, result := range other.pipeline(slices.Repeat(shaped("ww", k), mostRounds)...) {
+						if result.Err != nil {
+							t.Error(result.Err)
+							return
+						}
+					}
+				}
+				if trains := other.Counts().Committed; trains > 2 {
+					t.Errorf("a gateway sent %d of its %d pipelines as trains", trains, each)
+				}
+			})
+		}
+		group.Wait()
+		w.want(one("incrby", k[0], "0"), strconv.Itoa(gateways*each*mostRounds))
+		w.atRest()
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 // it, what to log and what to answer, and is asked again whenever the step has had to wait.
 
 // keptPrepareBytes bounds a prepare's reply that goes in the log. If a larger one is lost, the gateway begins another attempt.
+// That is not open to it after a try that takes effect at once.
 const keptPrepareBytes = 512
 
 func (l *Leader) rule(q *request) txns.Ruling { return l.tip.Txns.Rule(l.shard.id, q.step) }
@@ -51,17 +52,21 @@ func (l *Leader) admitsStep(q *request) bool {
 func (l *Leader) makeWay(q *request) {
 	q.ridden = true
 	for i := range q.riders {
-		if l.tip.Txns.Awaits(q.riders[i]) {
-			rider := l.ownRequest(&q.riders[i])
-			rider.rides = true
-			l.write(rider)
-		}
+		l.takeRider(&q.riders[i])
 	}
 	if q.step.Kind.Locks() {
 		if l.locked.turns.Take(q.step, l.front.now) {
 			l.locked.stir()
 		}
 		l.resumeLocked()
+	}
+}
+
+func (l *Leader) takeRider(step *wire.Step) {
+	if l.tip.Txns.Awaits(*step) {
+		rider := l.ownRequest(step)
+		rider.rides = true
+		l.write(rider)
 	}
 }
 
@@ -103,6 +108,9 @@ func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 	if !l.takesBack(q, call, reply) {
 		l.openBatch(call.Now)
 		l.endStepWith(q, &ruling, reply)
+		if q.ownEnd != nil { // only now, so that a repeat of the try always finds its reply
+			l.takeRider(q.ownEnd)
+		}
 	}
 }
 
@@ -128,7 +136,7 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 	l.openBatch(l.shard.time())
 	reply := l.tip.Txns.Reply(ruling.Outcome, q.riders, l.front.time+l.front.lead, evaluated)
 	kept := reply
-	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone {
+	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone && q.ownEnd == nil {
 		kept = l.tip.Txns.Reply(wire.StepRepeated, q.riders, l.front.time+l.front.lead, nil)
 	}
 	l.recordReply(q, reply, kept)

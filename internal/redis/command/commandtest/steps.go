@@ -46,7 +46,7 @@ func (c *Cluster) run(call router.Call) {
 	if step := wire.DecodeStep(call.Body); step == nil {
 		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
 	} else {
-		riders := txns.Riders(step)
+		riders, ownEnd := txns.Riders(step)
 		moved := s.turns.Take(step, clock()) || slices.ContainsFunc(riders, s.txns.Awaits)
 		for i := range riders {
 			c.step(id, now, &riders[i], nil)
@@ -56,6 +56,9 @@ func (c *Cluster) run(call router.Call) {
 			time.AfterFunc(router.DefaultHold, func() { c.expireMarks(id) })
 		} else {
 			reply = c.step(id, now, step, riders)
+		}
+		if ownEnd != nil && s.txns.Awaits(*ownEnd) {
+			c.step(id, now, ownEnd, nil)
 		}
 		if moved || s.Last.Blocked == nil {
 			again, c.blocked[id] = c.blocked[id], nil
