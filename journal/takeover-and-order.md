@@ -21,6 +21,8 @@ So the express's notices are not taken. Everything below follows from that, and 
 
 ## What a short pipeline costs
 
+The rounds of reads were built as below. The tries for several writes were measured and [left out](rounds.md), and the marks in the log are not built.
+
 `bench/shapes` sends four commands on different tags, 70% reads, at 1,000 batches a second. For designs that are not built, the client plays their rounds on unordered connections, so those figures leave out the locks' cost.
 Release 0.9 with `--tick never`, 12 nodes and 256 shards on 24 quiet cores, a real disk. Three runs of 6 s, in ms.
 

@@ -32,7 +32,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
-- [Ordered pipelines collapse on uneven hosts](pipelines-collapse-on-uneven-hosts.md)
 - [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
 - [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
@@ -309,6 +308,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
 - [A worker found an id before its order](pipeline-out-of-order.md)
+- [Ordered pipelines collapsed on uneven hosts](pipelines-collapse-on-uneven-hosts.md)
 - [One cut link to the planner ended repair](planner-link-cut.md)
 - [A read returned part of another key's value](poll-answer-overwritten.md)
 - [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)

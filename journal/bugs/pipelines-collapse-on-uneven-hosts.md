@@ -1,4 +1,4 @@
-# Ordered pipelines collapse on uneven hosts (open)
+# Ordered pipelines collapse on uneven hosts
 
 **Found by** the first run of `bench/mainjob`, which was the first to join two things that had only been tried apart: pipelines and uneven hosts.
 
@@ -15,9 +15,11 @@ NOTAPPLIED shard 2024 has this key locked by a transaction that is not settled y
 taskset -c 0-7 spotkv sim run scenarios/uneven-calm.yaml --dir /dev/shm/uneven
 ```
 
-**Cause.** Not traced. With one request a round trip the same builds do not collapse: see [the runs](../what-users-send.md#every-run).
-A guess from the errors: a pipeline across tags is a transaction, and holds its keys until the slowest of its shards has answered. The hottest key has about 9% of the requests, or 135 a second.
-Once a lock is held for tens of milliseconds, more pipelines want that key than can have it, and those that wait hold their other keys.
+**Cause.** A pipeline across tags was a train. It locked all its keys, also those that it only read, until the slowest of its shards had saved its try. So the hottest key served one train at a time, and a turn took 50 ms or more.
+The simulation shows the same collapse, and a trace of longer pipelines there shows what follows. Trains queue at the hot shard while they hold their other locks. After 0.3 s each is called off, takes that shard for stalled, and comes back as one train for each of its pipelines. That lengthens the queue.
 
-**Fix.** None. [The design for ordered pipelines](../takeover-and-order.md) takes no lock for most short ones, and takeover shortens the waits. Their targets on uneven hosts were set from runs with one request a round trip, so they need both.
-No test in CI shows this. The scenario takes 8 cores for a minute.
+**Fix.** Short pipelines [run in rounds](../rounds.md), and hold no lock. Long ones do too while trains are jammed. A transaction [leaves its hot key unlocked](../hot-key-goes-last.md).
+
+**Tests.** `TestShortPipelinesDoNotCollapseOnUnevenHosts`, `TestTransactionsOnAHotKeyDoNotCollapseOnUnevenHosts` and `TestLongPipelinesLeaveTrainsThatHaveJammed`. Each fails without its fix.
+
+**Left.** Pipelines of dozens of commands still take a second or two when trains first jam.

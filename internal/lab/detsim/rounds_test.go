@@ -1,117 +1,181 @@
 package detsim
 
 import (
-	"flag"
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/lab/check"
-	hostweather "github.com/spotkv/spotkv/internal/lab/weather"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
-var pipelineTable = flag.Bool("pipeline-table", false, "print the tail of pipelines of several lengths, on quiet and on uneven hosts")
-
-// mainJob is open-loop pipelines of counters with Zipf keys, in a cell like that of scenarios/uneven-calm.yaml.
-type mainJob struct {
-	// longest is the most requests in a pipeline. Every length is equally common.
-	longest int
-	// transactions is the share of writes that are a MULTI on two tags.
-	transactions float64
-	uneven       bool
-	length       time.Duration
+// holdRequests holds the near gateway's frames with a request for a shard.
+func (s *stage) holdRequests(shard cluster.ShardID) (release func(deliver bool)) {
+	return s.ensnare(func(from, _ *host, f *wire.Frame) bool {
+		return from == &s.near.host && slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return q.Shard == shard })
+	})
 }
 
-// tail is what a mainJob's clients saw. Latencies are sorted, and are those of each request's whole pipeline.
-type tail struct {
-	latencies []time.Duration
-	failed    int
-	txn.Counts
-}
+// One command of a short pipeline is held back, while another connection writes its keys in the opposite order.
+// After a long wait a read goes to the leader. The voters may restart meanwhile, and so count their entries anew.
+func TestShortPipelinesKeepTheirOrderPastALateCommand(t *testing.T) {
+	onManyShards(t, 10, func(_ *testing.T, w *world) {
+		for round := range 12 {
+			w.tell(func(s *stage) {
+				s.rest()
+				c := &counting{world: w, prefix: fmt.Sprint("late", round, ":")}
+				shape := pick(w, "rr", "rr", "rrr", "rrr", "rw", "wr", "ww", "rwr", "wrr")
+				keys, shards := c.countersApart(len(shape))
+				var counts, backwards []check.Count
+				for i, key := range keys {
+					counts = append(counts, check.Count{Key: key, Adds: shape[i] == 'w'})
+					backwards = slices.Insert(backwards, 0, check.Count{Key: key, Adds: true})
+				}
+				c.sendOnce(s.near, backwards...)
+				s.pass(time.Second)
 
-func (t *tail) at(share float64) time.Duration {
-	return t.latencies[int(share*float64(len(t.latencies)-1))].Round(100 * time.Microsecond)
-}
-
-func (t *tail) String() string {
-	return fmt.Sprintf("median %v, p99 %v, longest %v, %d of %d failed, %+v", t.at(0.5), t.at(0.99), t.at(1), t.failed, len(t.latencies), t.Counts)
-}
-
-func (job mainJob) play(t *testing.T, seed uint64) *tail {
-	size := CellSize{Pools: []int{5, 2, 2, 2, 2, 2, 2, 2}, Shards: 256, Gateways: 12, Boxes: 1, Cores: 16, Rate: 1500}
-	cell := newBusyCell(newWorld(seed, Options{}), size)
-	cell.pass(2 * time.Second)
-	coordinators := make([]*txn.Coordinator, len(cell.gateways))
-	for i, g := range cell.gateways {
-		backend := coordinated{g.router, g.process}
-		coordinators[i] = txn.New(backend, txn.Options{Session: uint64(1 + i), Now: g.process.clocks, After: backend.after, WriteHold: gatewayWriteHold})
-	}
-	if job.uneven {
-		cell.beginWeather(hostweather.Uneven, job.length)
-	}
-	counters, seen := &counting{world: cell.world, prefix: "job", keys: 20_000}, &tail{}
-	apart := float64(time.Second) * float64(1+job.longest) / 2 / float64(size.Rate)
-	for end := cell.now + job.length; cell.now < end; cell.pass(time.Duration(cell.rand.ExpFloat64() * apart)) {
-		through, batch, due := cell.rand.IntN(len(coordinators)), job.drawPipeline(counters), cell.now
-		cell.gateways[through].process.post(func() {
-			counters.run(coordinators[through].NewStream(), batch, func() {
-				seen.latencies = append(seen.latencies, slices.Repeat([]time.Duration{cell.now - due}, len(batch))...)
+				late := shards[w.rand.IntN(len(shape)-1)]
+				release := s.holdRequests(late)
+				c.sendOnce(s.near, counts...)
+				s.pass(100 * time.Millisecond)
+				if leader := s.leader(late); leader != nil && w.chance(0.3) {
+					s.restartThree(leader)
+				}
+				c.sendOnce(s.far, backwards...)
+				s.pass(pick(w, 10*s.roundTrip(), 1500*time.Millisecond, hold*3/5))
+				release(w.chance(0.5))
+				s.pass(2 * hold)
+				if err := check.Counters(c.history); err != nil {
+					fail(miscounted, "%s: %v", shape, err)
+				}
 			})
+		}
+	})
+}
+
+// runWords sends some commands as one pipeline. Their replies come to the list that it returns.
+func runWords(g *gateway, commands ...[]string) *[]string {
+	var requests []txn.Request
+	for _, words := range commands {
+		requests = append(requests, txn.Request{Proto: resp.RESP2, Commands: []command.Args{argsOf(words)}})
+	}
+	replies := new([]string)
+	g.process.post(func() {
+		g.coordinator.NewStream().Run(requests, func(results []txn.Result) {
+			for _, r := range results {
+				*replies = append(*replies, string(r.Reply))
+			}
 		})
-	}
-	if !cell.await(time.Minute, func() bool { return len(seen.latencies) == len(counters.history) }) {
-		t.Fatal("a pipeline was never answered")
-	}
-	if err := check.Counters(counters.history); err != nil {
-		t.Errorf("%s: %v", miscounted, err)
-	}
-	for _, request := range counters.history {
-		if request.Outcome != check.Done {
-			seen.failed++
-		}
-	}
-	slices.Sort(seen.latencies)
-	seen.Counts = coordinators[0].Counts()
-	return seen
+	})
+	return replies
 }
 
-func (job mainJob) drawPipeline(c *counting) (batch []*check.Counting) {
-	zipf := func() int { return int(math.Pow(float64(c.keys), c.rand.Float64())) }
-	var last *check.Counting
-	for range 1 + c.rand.IntN(job.longest) {
-		last = &check.Counting{Outcome: check.Unknown, Start: c.now, Follows: last, Counts: []check.Count{{Key: zipf(), Adds: c.chance(writeShare)}}}
-		if last.Counts[0].Adds && c.chance(job.transactions) {
-			last.Counts = append(last.Counts, check.Count{Key: zipf(), Adds: true})
-		}
-		batch = append(batch, last)
-	}
-	c.history = append(c.history, batch...)
-	return batch
-}
+// A key's expiry changes no row. Yet a pipeline that finds it expired must then see a write that came while it was alive.
+func TestAnExpiryIsNoOlderThanItsRead(t *testing.T) {
+	onManyShards(t, 10, func(_ *testing.T, w *world) {
+		for round := range 3 {
+			w.tell(func(s *stage) {
+				s.rest()
+				c := &counting{world: w, prefix: fmt.Sprint("mortal", round, ":")}
+				keys, shards := c.countersApart(2)
+				mortal, other := fmt.Sprint(c.prefix, keys[0]), fmt.Sprint(c.prefix, keys[1])
+				runWords(s.near, []string{"SET", other, "old"}, []string{"SET", mortal, "alive", "PX", "1000"})
+				s.pass(400 * time.Millisecond)
+				runWords(s.near, []string{"GET", mortal})
+				s.pass(400 * time.Millisecond)
 
-// As trains, these had a p99 of about 4 s, and a tenth failed.
-func TestShortPipelinesDoNotCollapseOnUnevenHosts(t *testing.T) {
-	t.Parallel()
-	seen := mainJob{longest: 4, uneven: true, length: 10 * time.Second}.play(t, 1)
-	if seen.failed > 0 || seen.at(0.99) > 400*time.Millisecond {
-		t.Errorf("pipelines have collapsed: %v", seen)
-	}
-}
-
-func TestTheTailOfPipelines(t *testing.T) {
-	if !*pipelineTable {
-		t.Skip("needs -pipeline-table")
-	}
-	for _, uneven := range []bool{false, true} {
-		for _, job := range []mainJob{{longest: 1}, {longest: 4}, {longest: 4, transactions: 0.05}, {longest: 8}, {longest: 16}, {longest: 64}} {
-			job.uneven, job.length = uneven, 10*time.Second
-			t.Run(fmt.Sprintf("uneven=%v,longest=%d,transactions=%v", uneven, job.longest, job.transactions), func(t *testing.T) {
-				t.Parallel()
-				t.Log(job.play(t, 1))
+				release := s.holdRequests(shards[0])
+				read := runWords(s.near, []string{"GET", mortal}, []string{"GET", other})
+				s.pass(50 * time.Millisecond)
+				witness := runWords(s.far, []string{"SET", other, "new"}, []string{"GET", mortal})
+				s.pass(150*time.Millisecond + 2*s.roundTrip())
+				release(true)
+				s.pass(2 * hold)
+				if slices.Contains(*witness, "$5\r\nalive\r\n") && slices.Equal(*read, []string{"$-1\r\n", "$3\r\nold\r\n"}) {
+					fail(notSerializable, "a pipeline found %s expired, and then missed a write from before that", mortal)
+				}
 			})
 		}
+	})
+}
+
+// Each of several coordinators adds to a counter of its own and to one that all share, while their transactions are upset.
+func TestTransactionsThatEndAtAHotKeyStayWhole(t *testing.T) {
+	onManyShards(t, 10, func(_ *testing.T, w *world) {
+		w.tell(func(s *stage) {
+			s.rest()
+			c := &counting{world: w, prefix: "last"}
+			keys, shards := c.countersApart(7)
+			for i, own := range keys[1:] {
+				counts := []check.Count{{Key: keys[0], Adds: true}, {Key: own, Adds: true}}
+				if i >= len(keys)/2 { // so that the hot shard is not always the home
+					slices.Reverse(counts)
+				}
+				c.repeat(w.gateways[i%gateways].process, w.addCoordinator(i, hold).NewStream(), counts)
+			}
+			for range 4 {
+				s.pass(20 * s.roundTrip())
+				length := s.between(300*time.Millisecond, 1500*time.Millisecond)
+				s.upsetDecisiveTries(shards[0], length)
+				s.pass(length)
+				s.stopFaults()
+			}
+			c.stopped = true
+			s.pass(2 * hold)
+
+			var reads []check.Count
+			for _, key := range keys {
+				reads = append(reads, check.Count{Key: key})
+			}
+			c.sendOnce(s.far, reads...)
+			s.pass(hold)
+			surplus := 0
+			for i, read := range c.history[len(c.history)-len(keys):] {
+				if read.Outcome != check.Done {
+					return
+				}
+				surplus += map[bool]int{true: 1, false: -1}[i == 0] * read.Counts[0].Value
+			}
+			if err := check.Counters(c.history); err != nil || surplus != 0 {
+				fail(miscounted, "the shared counter has %d more than the others together: %v", surplus, err)
+			}
+		})
+	})
+}
+
+// repeat sends one transaction again and again.
+func (c *counting) repeat(p *process, stream *txn.Stream, counts []check.Count) {
+	if c.stopped {
+		return
+	}
+	request := &check.Counting{Counts: slices.Clone(counts), Outcome: check.Unknown, Start: c.now}
+	c.history = append(c.history, request)
+	p.post(func() {
+		c.run(stream, []*check.Counting{request}, func() { c.after(c.between(0, c.roundTrip()), func() { c.repeat(p, stream, counts) }) })
+	})
+}
+
+// upsetDecisiveTries holds up the tries to a shard or their answers, and perhaps deposes its leader.
+func (s *stage) upsetDecisiveTries(shard cluster.ShardID, length time.Duration) {
+	leader := s.leader(shard)
+	if leader == nil {
+		return
+	}
+	isTry := func(q wire.Request) bool { return isStep(q.Body, wire.Try) }
+	s.holdBack("tries", length, func(_, _ *host, f *wire.Frame) bool {
+		return slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return isTry(q) && q.Shard == shard })
+	})
+	s.holdBack("the other tries", length, func(_, _ *host, f *wire.Frame) bool {
+		return slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return isTry(q) && q.Shard != shard })
+	})
+	s.holdBack("answers", length, func(from, _ *host, f *wire.Frame) bool { return from == &leader.host && len(f.Replies) > 0 })
+	s.holdBack("all errands", length, carriesErrand(func(cluster.ShardID) bool { return true }))
+	if s.chance(0.3) {
+		s.deposeWithUnsavedEntries(leader, length)
 	}
 }
