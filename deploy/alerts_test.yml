@@ -364,6 +364,32 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: none, severity: ticket}
             exp_annotations: {summary: "No process takes backups of the cluster"}
+  - name: a shipper that dies, and one that finds a gap
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_feed_through_timestamp_seconds{cluster="dead", instance="1"}', values: 0+60x10}
+      - {series: 'spotkv_feed_through_timestamp_seconds{cluster="gap", instance="1"}', values: 0+60x150}
+      - {series: 'spotkv_feed_gaps_total{cluster="gap", instance="1"}', values: 0x10 1x140}
+      - {series: 'spotkv_feed_needs_base{cluster="gap", instance="1"}', values: 0x10 1x140}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: SpotkvFeedLate}
+      - eval_time: 30m
+        alertname: SpotkvFeedLate
+        exp_alerts:
+          - exp_labels: {cluster: dead, severity: page}
+            exp_annotations: {summary: "The feed of changes is over a minute behind"}
+      - {eval_time: 9m, alertname: SpotkvFeedGap}
+      - eval_time: 12m
+        alertname: SpotkvFeedGap
+        exp_alerts:
+          - exp_labels: {cluster: gap, severity: ticket}
+            exp_annotations: {summary: "Changes are missing from the feed"}
+      - {eval_time: 2h, alertname: SpotkvFeedNeedsBase}
+      - eval_time: 140m
+        alertname: SpotkvFeedNeedsBase
+        exp_alerts:
+          - exp_labels: {cluster: gap, severity: ticket}
+            exp_annotations: {summary: "The feed of changes has had no whole base since it began, or since its last gap"}
   - name: a certificate that one process has not renewed
     interval: 1m
     input_series:

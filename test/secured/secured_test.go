@@ -112,10 +112,10 @@ func (c *cluster) strangersGetNowhere(t *testing.T) {
 	}
 }
 
-// backupMetrics returns those of a process that takes backups on a schedule.
+// backupMetrics returns those of a process that takes backups on a schedule, and ships changes.
 func (c *cluster) backupMetrics(t *testing.T) string {
 	const scheduler = nodes + 3
-	backup := c.command(t.Context(), "backup", "--to", "backups", "--every", "1h", "--http", c.httpAddr(scheduler),
+	backup := c.command(t.Context(), "backup", "--to", "backups", "--follow", "--every", "1h", "--http", c.httpAddr(scheduler),
 		"--http-tls-cert", "cert", "--http-tls-key", "key")
 	if err := backup.Start(); err != nil {
 		t.Fatal(err)
@@ -123,6 +123,9 @@ func (c *cluster) backupMetrics(t *testing.T) string {
 	defer func() {
 		_ = backup.Process.Signal(os.Interrupt)
 		_ = backup.Wait()
+		if out, err := c.command(t.Context(), "backup", "--unfollow").CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
 	}()
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		code, body := c.get(scheduler, "/metrics", httpPassword)

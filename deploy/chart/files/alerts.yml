@@ -127,6 +127,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: No process takes backups of the cluster
+      - alert: SpotkvFeedLate
+        # The range keeps it firing once the shipper has died.
+        expr: time() - max by (cluster) (max_over_time(spotkv_feed_through_timestamp_seconds[6h])) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The feed of changes is over a minute behind
+      - alert: SpotkvFeedGap
+        expr: sum by (cluster) (increase(spotkv_feed_gaps_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Changes are missing from the feed
+      - alert: SpotkvFeedNeedsBase
+        expr: max by (cluster) (spotkv_feed_needs_base) == 1
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: The feed of changes has had no whole base since it began, or since its last gap
       - alert: SpotkvCertificateExpiring
         expr: min by (cluster, port) (spotkv_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
         # A renewal reaches the processes at different times.

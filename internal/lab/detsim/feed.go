@@ -193,7 +193,9 @@ func (w *world) endFeed() {
 	s := w.shipper
 	s.calm = true
 	w.bootShipper() // which may have lost the cluster with its seeds
+	w.pass(2 * hold)
 	w.awaitMirror()
+	w.checkRecoveriesNamed()
 	s.stopped = true
 	for _, shard := range w.shards() {
 		failure := errors.New("no answer")

@@ -180,6 +180,10 @@ func (w *world) awaitMirror() {
 	var differences []string
 	if !w.await(time.Minute, func() bool {
 		w.pass(500 * time.Millisecond)
+		if w.shipper.sequencer.Unheard() > 0 || w.shipper.sequencer.HasNews() {
+			differences = []string{"the shipper has not caught up"}
+			return false
+		}
 		truth := feedtest.Contents{}
 		for _, shard := range w.shards() {
 			m := w.leader(shard)
@@ -206,5 +210,14 @@ func (w *world) awaitMirror() {
 		return differences == nil
 	}) {
 		fail(feedDiffers, "%d differences:\n%s", len(differences), strings.Join(differences[:min(len(differences), 5)], "\n"))
+	}
+}
+
+// checkRecoveriesNamed requires a gap wherever a shard has been rebuilt, whether or not that has lost a change.
+func (w *world) checkRecoveriesNamed() {
+	for _, shard := range w.shards() {
+		if len(w.ledger(shard).rebuilds) > 0 && w.shipper.reader.knows(w.spec.Hashes(shard, w.spec.BornAt(shard)).First) {
+			fail("a recovery made no gap in the feed", "shard %d", shard)
+		}
 	}
 }

@@ -1,0 +1,376 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
+)
+
+const (
+	testFeed = 7
+	accounts = 32
+)
+
+// model is shards that move money between accounts, and a shipper of theirs. It has no time: any step may come at any moment.
+type model struct {
+	*testing.T
+	random *rand.Rand
+	spec   cluster.Spec
+	shards map[cluster.ShardID]*modelShard
+	// version counts each account's changes, and locked says whether a transaction holds it.
+	balance, version [accounts]int
+	locked           [accounts]bool
+	open             []*modelTxn
+	txns             uint64
+
+	place     feedtest.Memory
+	sequencer *Sequencer
+	chain     *feed.Chain
+	budget    int
+	asks      []Ask
+	now       cluster.Millis
+
+	// These are what the segments have shown.
+	seenBalance, seenVersion [accounts]int
+	gaps                     []feed.Gap
+	ahead                    int
+}
+
+type modelShard struct {
+	id    cluster.ShardID
+	depth cluster.Depth
+	// changes follow the number trimmed, and the first that it ever had followed start.
+	changes                          []change.Change
+	start, trimmed, index, bornAfter uint64
+	prepared                         []wire.TxnID
+}
+
+func (s *modelShard) last() uint64 { return s.trimmed + uint64(len(s.changes)) }
+
+type modelTxn struct {
+	id wire.TxnID
+	// Its parts take their locks in turn, and then commit in any order.
+	parts  []modelPart
+	locked int
+}
+
+type modelPart struct {
+	account, amount int
+	shard           *modelShard
+	change.Part
+}
+
+func hashOf(account int) uint64 { return uint64(account) << 59 }
+
+func newModel(t *testing.T, seed uint64) *model {
+	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), spec: cluster.Spec{ID: 1, Shards: 4, Cells: 1}, shards: map[cluster.ShardID]*modelShard{}}
+	for id := range cluster.ShardID(4) {
+		m.shards[id] = &modelShard{id: id, start: 1 << 16, trimmed: 1 << 16, index: 1}
+	}
+	m.budget = []int{1, 2000, 1 << 20}[seed%3]
+	m.restart()
+	m.drain()
+	return m
+}
+
+func (m *model) shardAt(hash uint64) *modelShard {
+	for _, s := range m.shards {
+		if m.spec.Hashes(s.id, s.depth).Has(hash) {
+			return s
+		}
+	}
+	panic("the shards do not tile the hashes")
+}
+
+// log adds a change, which now and then shares its entry with the last.
+func (m *model) log(s *modelShard, part *change.Part, account, amount int) {
+	m.balance[account] += amount
+	m.version[account]++
+	record := change.Record{Kind: change.Entire, Hash: hashOf(account), Body: codec.AppendUints(nil, uint64(m.version[account]), codec.Signed(int64(m.balance[account])))}
+	s.index += uint64(m.random.IntN(2))
+	if part != nil {
+		s.index = max(s.index, part.LockedAt+1) // its locks are saved before it commits
+	}
+	s.changes = append(s.changes, change.Change{Shard: s.id, Number: s.last() + 1, Index: s.index, Date: m.now, Part: part, Records: change.AppendRecord(nil, &record)})
+}
+
+func (m *model) begin() {
+	m.txns++
+	t := &modelTxn{id: wire.TxnID{Number: m.txns}}
+	for _, account := range m.random.Perm(accounts)[:2+m.random.IntN(2)] {
+		t.parts = append(t.parts, modelPart{account: account, amount: 1})
+	}
+	t.parts[0].amount = 1 - len(t.parts)
+	m.open = append(m.open, t)
+}
+
+// advance takes a transaction's next step, and reports whether it has ended.
+func (m *model) advance(t *modelTxn) (ended bool) {
+	unlock := func(p *modelPart) {
+		m.locked[p.account] = false
+		p.shard.prepared = slices.DeleteFunc(p.shard.prepared, func(id wire.TxnID) bool { return id == t.id })
+	}
+	if t.locked < len(t.parts) {
+		p := &t.parts[t.locked]
+		p.shard = m.shardAt(hashOf(p.account))
+		if m.locked[p.account] || slices.Contains(p.shard.prepared, t.id) {
+			for i := range t.parts[:t.locked] {
+				unlock(&t.parts[i])
+			}
+			return true
+		}
+		p.shard.index += uint64(m.random.IntN(2))
+		p.Part = change.Part{ID: t.id, Home: t.parts[0].shard.id, LockedAt: p.shard.index}
+		m.locked[p.account], p.shard.prepared = true, append(p.shard.prepared, t.id)
+		if t.locked++; t.locked > 1 {
+			t.parts[0].Others = append(t.parts[0].Others, p.shard.id)
+		}
+		for i := 0; t.locked == len(t.parts) && i < len(t.parts); i++ {
+			t.parts[i].shard.index++ // the entries with its locks are saved
+		}
+		return false
+	}
+	at := m.random.IntN(len(t.parts))
+	p := t.parts[at]
+	unlock(&p)
+	m.log(p.shard, &p.Part, p.account, p.amount)
+	t.parts, t.locked = slices.Delete(t.parts, at, at+1), t.locked-1
+	return len(t.parts) == 0
+}
+
+func (m *model) split(s *modelShard) {
+	if len(s.prepared) == 0 && s.depth < 3 {
+		s.index++
+		id := m.spec.Child(s.id, s.depth)
+		s.depth++
+		m.shards[id] = &modelShard{id: id, depth: s.depth, start: s.index << 16, trimmed: s.index << 16, index: s.index, bornAfter: s.last()}
+	}
+}
+
+// answer gives one of the fetches under way its page.
+func (m *model) answer() {
+	if len(m.asks) == 0 {
+		return
+	}
+	at := m.random.IntN(len(m.asks))
+	ask := m.asks[at]
+	m.asks = slices.Delete(m.asks, at, at+1)
+	s := m.shardAt(ask.Hash)
+	if ask.Shipped > s.trimmed {
+		s.changes, s.trimmed = s.changes[ask.Shipped-s.trimmed:], ask.Shipped
+	}
+	from := max(ask.After, s.trimmed)
+	rest := s.changes[from-s.trimmed:]
+	n := min(len(rest), 1+m.random.IntN(8))
+	page := change.Page{
+		Feed: testFeed, Shard: s.id, Depth: s.depth, From: from, Newborn: s.bornAfter != 0 && from == s.start, BornAfter: s.bornAfter,
+		More: n < len(rest), Prepared: slices.Clone(s.prepared), Changes: slices.Clone(rest[:n]),
+	}
+	if err := m.sequencer.Take(&ask, &page, m.now); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *model) restart() {
+	m.sequencer, m.asks = New(m.spec, testFeed, m.budget), nil
+	var err error
+	m.chain, err = m.sequencer.Resume(m.Context(), &m.place)
+	if err != nil {
+		m.Fatal(err)
+	}
+}
+
+// cut makes a segment. Unless the shipper dies first, it is stored and checked.
+func (m *model) cut(dies bool) {
+	segment := m.sequencer.Cut(m.now)
+	if segment == nil {
+		return
+	}
+	if dies && m.random.IntN(2) == 0 {
+		m.asks = append(m.asks, m.sequencer.Asks(m.now)...)
+		for len(m.asks) > 0 {
+			m.answer()
+		}
+		m.restart()
+		return
+	}
+	if err := m.chain.Write(m.Context(), segment); err != nil {
+		m.Fatal(err)
+	}
+	m.check(segment)
+	if dies {
+		m.restart()
+	} else {
+		m.sequencer.Stored()
+	}
+}
+
+func (m *model) check(segment *feed.Segment) {
+	if segment.Number > 1 {
+		m.gaps = append(m.gaps, segment.Gaps...)
+	}
+	for _, c := range segment.Cursors {
+		m.ahead += len(c.Ahead)
+	}
+	for _, step := range segment.Steps {
+		for _, c := range step {
+			_ = c.EachRecord(func(r *change.Record) error {
+				in, account := codec.NewReader(r.Body), r.Hash>>59
+				version := int(in.Uint())
+				if version != m.seenVersion[account]+1 && m.gaps == nil {
+					m.Fatalf("out of order: account %d has change %d after %d", account, version, m.seenVersion[account])
+				}
+				m.seenVersion[account], m.seenBalance[account] = version, int(in.Int())
+				return nil
+			})
+		}
+		sum := 0
+		for _, balance := range m.seenBalance {
+			sum += balance
+		}
+		if sum != 0 && m.gaps == nil {
+			m.Fatalf("torn: the accounts sum to %d in segment %d", sum, segment.Number)
+		}
+	}
+}
+
+func (m *model) step() {
+	m.now++
+	switch n := m.random.IntN(1000); {
+	case n < 100:
+		if account := m.random.IntN(accounts); !m.locked[account] {
+			m.log(m.shardAt(hashOf(account)), nil, account, 0)
+		}
+	case n < 190:
+		m.begin()
+	case n < 650 && len(m.open) > 0:
+		if at := m.random.IntN(len(m.open)); m.advance(m.open[at]) {
+			m.open = slices.Delete(m.open, at, at+1)
+		}
+	case n < 850:
+		m.answer()
+	case n < 950:
+		m.asks = append(m.asks, m.sequencer.Asks(m.now)...)
+	case n < 975:
+		m.sequencer.Poll()
+	case n < 992:
+		m.cut(m.random.IntN(8) == 0)
+	default:
+		m.split(m.shardAt(m.random.Uint64()))
+	}
+}
+
+// drain ends the transactions, and ships until nothing more comes.
+func (m *model) drain() {
+	for _, t := range m.open {
+		for !m.advance(t) {
+			continue
+		}
+	}
+	m.open = nil
+	for idle := 0; idle < 10; idle++ {
+		m.now++
+		m.sequencer.Poll()
+		for m.asks = append(m.asks, m.sequencer.Asks(m.now)...); len(m.asks) > 0; m.asks = append(m.asks, m.sequencer.Asks(m.now)...) {
+			m.answer()
+		}
+		if m.sequencer.HasNews() {
+			idle = 0
+		}
+		m.cut(false)
+	}
+}
+
+func TestEveryPrefixIsWholeAndInOrder(t *testing.T) {
+	ahead := 0
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newModel(t, seed)
+			for range 4000 {
+				m.step()
+			}
+			m.drain()
+			if m.gaps != nil {
+				t.Fatalf("a gap without a cause: %v", m.gaps)
+			}
+			if m.seenVersion != m.version || m.sequencer.Last().Through != m.now {
+				t.Fatalf("stuck: through %d at %d, with the changes %v of %v", m.sequencer.Last().Through, m.now, m.seenVersion, m.version)
+			}
+			ahead += m.ahead
+		})
+	}
+	if ahead == 0 {
+		t.Error("no part was ever ahead of its shard's cursor")
+	}
+}
+
+// halfCommitted leaves a transaction that has committed in all its shards but one, which it returns.
+func (m *model) halfCommitted() (*modelTxn, *modelShard) {
+	t := &modelTxn{id: wire.TxnID{Number: 1}, parts: []modelPart{{account: 0, amount: 1}, {account: accounts - 1, amount: -1}}}
+	for range 3 {
+		m.advance(t)
+	}
+	return t, t.parts[0].shard
+}
+
+func TestDroppedChangesAreAGapAndHoldNothingUp(t *testing.T) {
+	for seed := range uint64(6) {
+		m := newModel(t, seed)
+		txn, s := m.halfCommitted()
+		m.advance(txn)
+		s.changes, s.trimmed = nil, s.last()
+		m.drain()
+		if len(m.gaps) == 0 || m.gaps[0].Hashes != m.spec.Hashes(s.id, 0) || m.gaps[0].Why != whyLeap {
+			t.Fatalf("silent: the gaps are %v", m.gaps)
+		}
+		if m.seenVersion[0]+m.seenVersion[accounts-1] != 1 || m.sequencer.Last().Through != m.now {
+			t.Fatalf("stuck: the other part has not come, and the feed is through %d at %d", m.sequencer.Last().Through, m.now)
+		}
+	}
+}
+
+func TestAPartThatIsNeverLoggedIsAGap(t *testing.T) {
+	m := newModel(t, 2)
+	m.sequencer.Healed(m.sequencer.Moment() + 1)
+	_, s := m.halfCommitted()
+	s.prepared = nil
+	m.drain()
+	if len(m.gaps) != 1 || m.gaps[0].Why != whyNoPart {
+		t.Fatalf("silent: the gaps are %v", m.gaps)
+	}
+}
+
+func TestASilentShardHoldsOthersUpOnlyForThePatience(t *testing.T) {
+	m := newModel(t, 2)
+	txn, silent := m.halfCommitted()
+	began := m.now
+	for m.gaps == nil && m.now.Sub(began) < 2*Patience {
+		m.now += 1000
+		m.sequencer.Poll()
+		for _, ask := range m.sequencer.Asks(m.now) {
+			if ask.Shard == silent.id {
+				m.sequencer.Failed(&ask, m.now)
+			} else {
+				m.asks = append(m.asks, ask)
+				m.answer()
+			}
+		}
+		m.cut(false)
+	}
+	if waited := m.now.Sub(began); waited < Patience || len(m.gaps) != 1 || m.gaps[0].Why != WhySilent || m.sequencer.Last().Through > began {
+		t.Fatalf("after %v the gaps are %v, and the feed is through %d", waited, m.gaps, m.sequencer.Last().Through)
+	}
+	m.advance(txn)
+	m.drain()
+	if m.seenVersion != m.version || len(m.gaps) != 1 {
+		t.Fatalf("once the shard is back, the changes are %v of %v, and the gaps %v", m.seenVersion, m.version, m.gaps)
+	}
+}

@@ -1,0 +1,106 @@
+package command_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
+)
+
+// "_middle key" stands for a new command that knows nothing of the feed.
+func init() {
+	command.RegisterHidden("_middle", 2, command.Write, command.KeyRange{First: 1, Last: 1, Step: 1}, func(x *command.Request, args command.Args) error {
+		return x.With(args[1], keyspace.ListKind, func(c *keyspace.Collection) error {
+			c.Insert(c.Ordered()/2, []byte("middle"))
+			c.Push([]byte("last"), keyspace.Right)
+			return x.OK()
+		})
+	})
+}
+
+// fedShard is a shard with the mirror of its feed.
+type fedShard struct {
+	*testing.T
+	shard  *commandtest.Shard
+	mirror *feedtest.Mirror
+	// kinds has those of the last request's records, with no kind twice in a row.
+	kinds []change.Kind
+	bytes int
+}
+
+func newFedShard(t *testing.T) *fedShard {
+	s := &fedShard{T: t, shard: commandtest.NewShard(cluster.AllHashes), mirror: feedtest.NewMirror()}
+	s.shard.Fed = func(records []byte) {
+		s.bytes = len(records)
+		err := (&change.Change{Records: records}).EachRecord(func(r *change.Record) error {
+			if s.kinds = slices.Compact(append(s.kinds, r.Kind)); r.Kind == change.Lost {
+				return nil
+			}
+			return s.mirror.Apply(r)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+// run requires a request's records to be of some kinds, and to keep the mirror right.
+func (s *fedShard) run(words []string, kinds ...change.Kind) {
+	s.Helper()
+	s.kinds = nil
+	if _, err := command.Reply(s.shard.Evaluate(1000, true, command.Body(words))); err != nil {
+		s.Fatal(err)
+	}
+	if !slices.Equal(s.kinds, kinds) {
+		s.Fatalf("%.20q has records of the kinds %v, and should have %v", words[:2], s.kinds, kinds)
+	}
+	if slices.Contains(kinds, change.Lost) {
+		return
+	}
+	truth := feedtest.Contents{}
+	err := truth.AddRows(&rows.Overlay{Top: s.shard.Rows, Base: rows.Empty{}}, s.shard.Span, 0)
+	got, _ := s.mirror.Contents()
+	if differences := got.Differences(truth, 0); err != nil || differences != nil {
+		s.Fatalf("after %.20q: %v, %v", words[:2], err, differences)
+	}
+}
+
+func pushOf(elements, size int) []string {
+	words := []string{"rpush", "list"}
+	for i := range elements {
+		words = append(words, fmt.Sprint(i, strings.Repeat(".", size)))
+	}
+	return words
+}
+
+func TestACommandThatTellsNoEditsHasItsWholeKeyInTheFeed(t *testing.T) {
+	s := newFedShard(t)
+	s.run(pushOf(2000, 20), change.Entire)
+	s.run([]string{"rpush", "list", "told"}, change.Edited)
+	s.run([]string{"_middle", "list"}, change.Entire)
+}
+
+func TestARequestHasOneRecordForEachKey(t *testing.T) {
+	s := newFedShard(t)
+	s.run([]string{"eval", "for i = 1, 1000 do redis.call('append', KEYS[1], '0123456789') end", "1", "text"}, change.Entire)
+	if s.bytes > 10_100 {
+		t.Errorf("a value of 10,000 bytes takes %d", s.bytes)
+	}
+	s.run([]string{"eval", "redis.call('set', KEYS[1], 1) redis.call('del', KEYS[1])", "1", "brief"})
+}
+
+func TestARequestTooLargeForTheFeedIsLostAndNotRefused(t *testing.T) {
+	s := newFedShard(t)
+	s.run(pushOf(10, 1<<20), change.Entire)
+	s.run(pushOf(9, 1<<20), change.Edited)
+	s.run([]string{"copy", "list", "copy"}, change.Lost)
+}

@@ -1,0 +1,83 @@
+package mutants
+
+import "testing"
+
+// The simulation's checks of the feed.
+const (
+	feedDiffers = "the feed does not rebuild a shard"
+	feedTorn    = "a prefix of the feed has half of a transaction"
+	feedHasGap  = "the feed has a gap without a cause"
+)
+
+func TestFeedMutantsInSeeds(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]struct {
+		caughtBy string
+		edit     edit
+	}{
+		"a checkpoint leaves the fresh changes out": {"a shard miscounts its bytes",
+			edit{"core/replica/serve/shard.go", "\ts.settleFresh()\n\ts.frozen.Top,", "\ts.fresh = nil\n\ts.frozen.Top,"}},
+		"a snapshot leaves the fresh changes out": {"a shard miscounts its bytes",
+			edit{"core/replica/serve/shard.go", "\ts.settleFresh()\n\treturn []*rows.Layer", "\treturn []*rows.Layer"}},
+		"changes are deleted once they are fetched": {feedHasGap,
+			edit{"core/replica/serve/fetch.go", "l.noteShipped(asked.Shipped)", "l.noteShipped(asked.After)"}},
+		"a child begins with its feed off": {feedHasGap,
+			edit{"core/replica/serve/backlog.go", "\tif !f.on() {\n\t\treturn nil", "\tif true {\n\t\treturn nil"}},
+		"a recovery keeps the feed's numbers": {"a recovery made no gap in the feed",
+			edit{"core/replica/recover.go", "s.Ledger.RestartFeed(s.Applied + 1)", ""}},
+		"a transaction's parts are not tied": {feedTorn,
+			edit{"core/replica/serve/feed.go", "return committed && (", "return false && committed && ("}},
+		"a commit is not captured": {feedDiffers,
+			edit{"redis/command/staged.go", "x.touchCommitted(start, edits)", "_, _ = start, edits"}},
+		"the sweep is not captured": {feedDiffers,
+			edit{"redis/command/upkeep.go", "cmp.Or(c.Err, x.capture())", "cmp.Or(c.Err)"}},
+		"a trim keeps its rows": {"a shard miscounts its bytes",
+			edit{"core/replica/serve/backlog.go", "row <= t.Row && (row < firstFresh", "row < t.Row && (row < firstFresh"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := writeOverlay(t, []edit{m.edit})
+			if *plant {
+				catchInSeeds(t, b, m.caughtBy, "-feed")
+			}
+		})
+	}
+}
+
+func TestFeedMutants(t *testing.T) {
+	t.Parallel()
+	ordered := func(prints string) catcher { return catcher{"ops/feed/order", "^Test", prints} }
+	rebuilt := func(prints string) catcher { return catcher{"driver/gateway", "^TestTheFeedRebuildsEveryKey$", prints} }
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"a part waits for nothing in its shard": {ordered("out of order"),
+			edit{"ops/feed/order/release.go", "sh.unready[0].Part.LockedAt < front.Index", "true"}},
+		"a part waits for all before it": {ordered("stuck"),
+			edit{"ops/feed/order/release.go", "sh.unready[0].Part.LockedAt < front.Index", "false"}},
+		"a child does not wait for its parent": {ordered("out of order"),
+			edit{"ops/feed/order/release.go", "if parent.released < it.Number && !exhausted {", "if false && !exhausted {"}},
+		"a page from before the commit proves a part missing": {ordered("a gap without a cause"),
+			edit{"ops/feed/order/release.go", "sh.provenAt > t.seenAt && ", "sh.provenAt > 0 && "}},
+		"a new shipper repeats the parts that were ahead": {ordered("FAIL"),
+			edit{"ops/feed/order/order.go", "if slices.Contains(sh.ahead, it.Number) {", "if false {"}},
+		"shards are told of a segment before it is stored": {ordered("a gap without a cause"),
+			edit{"ops/feed/order/order.go", "Shipped: sh.shipped}", "Shipped: sh.cut}"}},
+		"a leap is no gap": {ordered("silent"),
+			edit{"ops/feed/order/order.go", "(sh.fetched != 0 || !p.Newborn)", "false"}},
+		"a field's expiry is not told": {rebuilt("differs"),
+			edit{"redis/keyspace/touches.go", "if expires { // HSET", "if false && expires { // HSET"}},
+		"a move is not told": {rebuilt("differs"),
+			edit{"redis/keyspace/head.go", "t.From = from.AppendKey(nil)", "_ = t"}},
+		"tokens are left out": {rebuilt("differs"),
+			edit{"redis/keyspace/touches.go", "h.Class == KeyRows || h.IsToken() ||", "h.Class == KeyRows ||"}},
+		"a command that has failed leaves its edits": {rebuilt("index out of range"),
+			edit{"redis/keyspace/access.go", "x.ForgetTouches(m.touches)", ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}
