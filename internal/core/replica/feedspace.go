@@ -1,7 +1,12 @@
 package replica
 
-// backlogShare is the part of a node's space that unshipped changes may take. It holds an hour of the main job's.
-const backlogShare = 10
+// leastBacklogLimit has room for two hours of the main job's changes, on a node that holds few keys.
+const leastBacklogLimit = 4 << 30
+
+// backlogLimit returns the bytes of unshipped changes that a node may hold. They take its space, and must be copied with its keys.
+func backlogLimit(space, keyBytes int64) int64 {
+	return min(space/10, max(keyBytes/4, leastBacklogLimit))
+}
 
 // boundBacklog keeps the feed from filling the node, or slowing its rescue. While its replicas keep too many changes,
 // the shards that it leads drop theirs, the largest first. A backlog below the node's average is not what fills it, and stays.
@@ -22,7 +27,7 @@ func (h *Host) boundBacklog() {
 	if capacity := h.self().Capacity; capacity != 0 {
 		space = min(space, capacity)
 	}
-	if backlog > space/backlogShare && largest.state.Ledger.FeedBytes() >= backlog/count {
-		largest.leader.serving.DropBacklog("unshipped changes take a tenth of this node's space")
+	if backlog > backlogLimit(space, used-backlog) && largest.state.Ledger.FeedBytes() >= backlog/count {
+		largest.leader.serving.DropBacklog("this node holds too many unshipped changes")
 	}
 }
