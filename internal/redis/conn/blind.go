@@ -2,6 +2,7 @@ package conn
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -33,10 +34,14 @@ type sight struct {
 	// calmAt is when its input will be calm unless much more than calmFrom has come, or zero if its socket was not empty.
 	calmAt   time.Duration
 	calmFrom uint64
+	// streams means that more input has come where it might have been calm, since it last was.
+	streams bool
 	// checked is when its socket was last looked at.
 	checked time.Duration
 	// keep is how many bytes at the end of the output are for later probes.
 	keep int
+	// roamsUnfenced is the txn.Request.Roams of a batch that is behind no fence of its own connection.
+	roamsUnfenced func(tags []uint64) error
 }
 
 func (t Traffic) patience() time.Duration { return 2*t.RoundTrip + probeSlack }
@@ -86,9 +91,12 @@ func (p *pipeline) checkCalm() {
 	}
 	if t.Received-s.calmFrom >= BacklogBytes || t.Unread >= BacklogBytes {
 		s.blind.Store(true)
+		s.streams = true
 		p.watchForCalm()
+		p.send()
 		return
 	}
+	s.streams = false
 	if s.unseenSince, p.probe.due = 0, p.now; !p.hungUp {
 		p.liftFence()
 	}
@@ -112,13 +120,15 @@ func (p *pipeline) mayStart() bool {
 	}
 	var next []*op
 	p.eachBatch(func(ops []*op) { next = append(next, ops...) })
-	if len(next) == 0 || next[0] != p.ops.Front() {
+	switch {
+	case len(next) == 0 || next[0] != p.ops.Front():
 		return false // no reply could follow, so probes would follow each other without end
+	case !slices.ContainsFunc(next, func(o *op) bool { return o.write || o.roamed != nil }):
+		return true
+	case p.sight.calmAt != 0 && !p.sight.streams:
+		return false // a pipeline that has come whole is calm as soon as a probe could end, and so need hold up nobody
 	}
 	p.fenceOps(next)
-	if p.fence == nil {
-		return true // they only read
-	}
 	p.probe.start(p)
 	return false
 }

@@ -38,13 +38,13 @@ type batch struct {
 	place int
 
 	// The rest is kept from one use to the next.
-	stream   *txn.Stream
+	stream   txn.Stream
 	requests []txn.Request
-	// done posts the results for pipeline.finish.
-	done    func([]txn.Result)
-	results []txn.Result
-	// roams is the txn.Request.Roams of a batch that is behind no fence of its own connection.
-	roams func([]uint64) error
+	// done is pipeline.finish for this batch.
+	done func([]txn.Result)
+	// These are the room for ops and requests, until it has had several commands.
+	singleOp      [1]*op
+	singleRequest [1]txn.Request
 }
 
 // calls estimates how many calls it has in flight.
@@ -222,10 +222,13 @@ func (p *pipeline) start(ops []*op) {
 	if p.turnsAway(b) {
 		return
 	}
-	shared := txn.Request{Deadline: deadline, Patience: p.patienceOf(first), Roams: b.roams}
+	shared := txn.Request{Deadline: deadline, Patience: p.patienceOf(first), Roams: p.sight.roamsUnfenced}
 	shared.SmallReply = !p.mayBeWhole(first) || (!first.large && !p.shared.finishes(lightBytes))
 	if p.fence != nil {
 		shared.Roams = p.sight.roaming(p.fence)
+	}
+	if !b.oneTag {
+		b.requests = nil // since the stream keeps these
 	}
 	b.requests = slices.Grow(b.requests, len(ops))
 	for _, o := range ops {
@@ -262,15 +265,10 @@ func (p *pipeline) patienceOf(first *op) router.Patience {
 
 func (p *pipeline) newBatch() *batch {
 	b := reuse(&p.spareBatches)
-	if b.stream != nil {
-		return b
-	}
-	b.stream = p.shared.coordinator.NewStream()
-	b.roams = p.sight.roaming(nil)
-	finish := func() { p.finish(b, b.results) }
-	b.done = func(results []txn.Result) {
-		b.results = results
-		p.host.Post(finish)
+	if b.done == nil {
+		p.shared.coordinator.OpenStream(&b.stream, p.host.Post)
+		b.done = func(results []txn.Result) { p.finish(b, results) }
+		b.ops, b.requests = b.singleOp[:0], b.singleRequest[:0]
 	}
 	return b
 }
@@ -292,12 +290,11 @@ func (p *pipeline) retire(b *batch) {
 func (p *pipeline) recycle(b *batch) {
 	if b.oneTag {
 		clear(b.requests)
-		clear(b.results)
 		b.requests = b.requests[:0]
 	} else {
-		b.requests = nil
+		b.requests = b.singleRequest[:0]
 	}
-	b.ops, b.results = b.ops[:0], nil
+	b.ops = b.ops[:0]
 	b.write, b.patient = false, false
 	if cap(b.ops) <= leanOps || len(p.spareBatches) == 0 {
 		keep(&p.spareBatches, b)

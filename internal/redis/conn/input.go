@@ -212,8 +212,10 @@ func (c *Conn) Handle() {
 		c.readerSpace() // since that read may take long
 	}
 	// An ordered connection reads on first, since one batch takes fewer rounds than two, and a close may be waiting behind that input.
+	// So does a blind connection, which may then be calm, and need no fence.
 	ends := s.quitting || in.closed || p.broken || c.stops() || p.now >= c.timeout()
-	if ends || !in.streaming || !s.trusted || !s.ordered() || p.host.Unread() == 0 {
+	readsOn := in.streaming && s.trusted && (s.ordered() || p.sight.blind.Load())
+	if ends || !readsOn || p.host.Unread() == 0 {
 		in.streaming = false
 		p.send()
 	}

@@ -99,7 +99,7 @@ func (p *pipeline) turnsAway(b *batch) bool {
 	for i := range results {
 		results[i].Err = router.ErrOverloaded
 	}
-	b.done(results)
+	p.host.Post(func() { p.finish(b, results) })
 	return true
 }
 

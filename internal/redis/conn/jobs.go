@@ -48,12 +48,11 @@ func (p *pipeline) startJob(b *batch, deadline time.Duration) {
 	j := b.ops[0].job
 	p.host.Work(func(call Caller) {
 		reply, err := j.run(call, deadline)
-		if err != nil {
-			b.done([]txn.Result{{Err: err}})
-			return
+		result := txn.Result{Err: err}
+		if err == nil {
+			j.reply, result.Reply = reply, []byte{}
 		}
-		j.reply = reply
-		b.done([]txn.Result{{Reply: []byte{}}})
+		p.host.Post(func() { p.finish(b, []txn.Result{result}) })
 	})
 }
 

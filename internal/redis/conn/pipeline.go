@@ -174,6 +174,7 @@ type pipeline struct {
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
 	p.shared, p.host, p.id, p.in = s, host, id, in
 	p.bans.owners, p.retries.pipeline = &s.firstMap, p
+	p.sight.roamsUnfenced = p.sight.roaming(nil)
 	p.ops.SetBaseCap(spareOps)
 }
 

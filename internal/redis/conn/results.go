@@ -73,6 +73,9 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 	}
 	p.spreadBans()
 	p.tags.offer(first)
+	if b.oneTag {
+		clear(results) // or the stream would pin the replies
+	}
 	p.recycle(b)
 	p.noteEnd()
 	p.send()

@@ -28,9 +28,13 @@ type tagCall struct {
 	ticket   router.Ticket
 	// echoes line up with the requests, if there are several. A GET has the value that the SET just before it stores, and any other request has nil.
 	echoes [][]byte
-	// results and takeResult are kept from one call to the next.
-	results    []Result
+	// The rest is kept from one call to the next. takeResult is the call's Done, which leaves the result for end.
 	takeResult func(router.Result)
+	result     router.Result
+	end        func()
+	results    []Result
+	// single is the room for results, until a batch has several.
+	single [1]Result
 }
 
 func onOneTag(requests []Request) bool {
@@ -47,7 +51,8 @@ func onOneTag(requests []Request) bool {
 func (s *Stream) callTag(requests []Request, done func([]Result)) router.Call {
 	t, first := &s.tagCall, &requests[0]
 	if t.takeResult == nil {
-		t.takeResult = s.endTagCall
+		t.takeResult, t.end = s.takeTagsResult, s.endTagCall
+		t.results = t.single[:0]
 	}
 	t.requests, t.done = requests, done
 	t.write, t.givenUp = first.Write, false
@@ -94,15 +99,27 @@ func (t *tagCall) joinBodies() []byte {
 	return body
 }
 
-// endTagCall takes in the call's result.
-func (s *Stream) endTagCall(result router.Result) {
+// takeTagsResult is the call's Done.
+func (s *Stream) takeTagsResult(result router.Result) {
 	if result.Err == nil && command.Strayed(result.Body) {
 		s.enter(s.followTagsStray)
 		return
 	}
+	s.tagCall.result = result // which nothing else touches until end
+	if s.post != nil {
+		s.post(s.tagCall.end)
+	} else {
+		s.endTagCall()
+	}
+}
+
+// endTagCall hands out the call's result.
+func (s *Stream) endTagCall() {
 	s.mu.Lock()
-	s.worked += result.Worked
 	t := &s.tagCall
+	result := t.result
+	t.result = router.Result{}
+	s.worked += result.Worked
 	switch {
 	case result.Err != nil:
 		t.fail(result.Err)
@@ -129,7 +146,7 @@ func (s *Stream) followTagsStray() {
 	requests, done := slices.Clone(t.requests), t.done
 	t.reset()
 	if t.givenUp {
-		s.ended = &run{done: done, results: []Result{{Err: errLeft}}}
+		s.ended = &run{done: s.posted(done), results: []Result{{Err: errLeft}}}
 		return
 	}
 	if requests[0].SmallReply {
