@@ -20,6 +20,6 @@ The simulation shows the same collapse, and a trace of longer pipelines there sh
 
 **Fix.** Short pipelines [run in rounds](../rounds.md), and hold no lock. Long ones do too while trains are jammed. A transaction [leaves its hot key unlocked](../hot-key-goes-last.md).
 
-**Tests.** `TestShortPipelinesDoNotCollapseOnUnevenHosts`, `TestTransactionsOnAHotKeyDoNotCollapseOnUnevenHosts` and `TestLongPipelinesLeaveTrainsThatHaveJammed`. Each fails without its fix.
+**Tests.** `TestShortPipelinesDoNotCollapseOnUnevenHosts`, `TestTransactionsOnAHotKeyDoNotCollapseOnSlowDisks` and `TestLongPipelinesLeaveTrainsThatHaveJammed`. Each fails without its fix.
 
 **Left.** Pipelines of dozens of commands still take a second or two when trains first jam.

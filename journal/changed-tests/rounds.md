@@ -13,3 +13,6 @@ A pipeline of up to four rounds [is no longer a train](../rounds.md). These test
 That is the price of holding no lock. `TestRoundsOnSlowShardsAreAnsweredBeforeTheirClientResends` shows it, and that the answer still comes before a library would send the pipeline again.
 
 **Checked** by a model that did not write the change. Each test still plays a train, and asserts what it did. The one case that is no longer served is named above, and has its own test.
+
+Once takeover was built, the two new tests of collapse passed without their fixes. They now have 64 gateways at 3,000 requests a second, and that of transactions has slow disks in place of uneven hosts.
+On three seeds each has a p99 of 63 to 107 ms. Without its fix, five of those six runs have about 2 s and failures, and the tests' own seed is among them.

@@ -25,7 +25,8 @@ type mainJob struct {
 	// rate is the requests a second, of all the gateways.
 	rate, gateways int
 	uneven         bool
-	length         time.Duration
+	// syncTime, unless it is zero, replaces that of the disks.
+	syncTime, length time.Duration
 }
 
 // tail is what some of a mainJob's requests met. Latencies are sorted, and are those of each request's whole pipeline.
@@ -64,6 +65,7 @@ func (job mainJob) play(t *testing.T, seed uint64) (plain, atomic *tail) {
 		backend := coordinated{g.router, g.process}
 		coordinators[i] = txn.New(backend, txn.Options{Session: uint64(1 + i), Now: g.process.clocks, After: backend.after, WriteHold: gatewayWriteHold})
 	}
+	cell.setup.syncTime = cmp.Or(job.syncTime, cell.setup.syncTime)
 	if job.uneven {
 		cell.beginWeather(hostweather.Uneven, job.length)
 	}
@@ -105,10 +107,10 @@ func (job mainJob) drawPipeline(c *counting) (batch []*check.Counting) {
 	return batch
 }
 
-// As trains, these had a p99 of about 4 s, and a tenth failed.
+// These have a p99 of under 0.1 s. As trains they had 2 s, and some failed.
 func TestShortPipelinesDoNotCollapseOnUnevenHosts(t *testing.T) {
 	t.Parallel()
-	seen, _ := mainJob{longest: 4, uneven: true, length: 10 * time.Second}.play(t, 1)
+	seen, _ := mainJob{longest: 4, rate: 3000, gateways: 64, uneven: true, length: 5 * time.Second}.play(t, 1)
 	if seen.failed > 0 || seen.at(0.99) > 400*time.Millisecond {
 		t.Errorf("pipelines have collapsed: %v", seen)
 	}
@@ -132,12 +134,11 @@ func TestTheTailOfPipelines(t *testing.T) {
 	}
 }
 
-// With a lock on the hottest key, these had a p99 of over 3 s, and some failed.
-func TestTransactionsOnAHotKeyDoNotCollapseOnUnevenHosts(t *testing.T) {
+// These have a p99 of about 0.1 s. With a lock on the hottest key they had 2 s, and some failed.
+func TestTransactionsOnAHotKeyDoNotCollapseOnSlowDisks(t *testing.T) {
 	t.Parallel()
-	_, seen := mainJob{longest: 1, transactions: 1, rate: 3000, gateways: 64, uneven: true, length: 5 * time.Second}.play(t, 1)
-	t.Log(seen)
-	if seen.failed > 0 || seen.at(0.99) > time.Second {
+	_, seen := mainJob{longest: 1, transactions: 1, rate: 3000, gateways: 64, syncTime: 10 * time.Millisecond, length: 4 * time.Second}.play(t, 1)
+	if seen.failed > 0 || seen.at(0.99) > 400*time.Millisecond {
 		t.Errorf("transactions have collapsed: %v", seen)
 	}
 }
