@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -74,6 +75,22 @@ type datagramSocket struct {
 	raw     syscall.RawConn
 	in, out batch
 	queued  int
+	// stamps are for the datagrams of in.
+	stamps [batchDatagrams]stamp
+}
+
+// stamp is the control message in which the kernel says when it got a datagram.
+type stamp struct {
+	unix.Cmsghdr
+	at unix.Timeval
+}
+
+// arrival returns that time by poller.Now, given the present by both clocks, or zero.
+func (s *stamp) arrival(wall time.Time, now time.Duration) time.Duration {
+	if s.Type != unix.SCM_TIMESTAMP {
+		return 0
+	}
+	return now - max(wall.Sub(time.Unix(s.at.Unix())), 0)
 }
 
 func listenDatagrams(at *net.UDPAddr) (*datagramSocket, error) {
@@ -87,6 +104,8 @@ func listenDatagrams(at *net.UDPAddr) (*datagramSocket, error) {
 		return nil, err
 	}
 	s.raw, _ = s.udp.SyscallConn()
+	// Without stamps, only a shortage of processors starts ticks.
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) })
 	s.in.init(unix.SYS_RECVMMSG)
 	s.out.init(unix.SYS_SENDMMSG)
 	return s, nil
@@ -115,13 +134,24 @@ func (s *datagramSocket) flush() {
 }
 
 // receive calls take for each datagram until the socket is closed. Its arguments are reused.
-func (s *datagramSocket) receive(take func(datagram []byte, from *sockaddr)) {
+func (s *datagramSocket) receive(take func(datagram []byte, from *sockaddr, arrived time.Duration)) {
 	for ; !s.udp.Closed(); <-s.udp.Readable {
 		for n := batchDatagrams; n == batchDatagrams; {
+			s.clearStamps()
 			n = s.in.transfer(s.raw, 0, batchDatagrams)
+			wall := time.Now()
+			now := poller.At(wall)
 			for i := range n {
-				take(s.in.data[i][:s.in.headers[i].size], &s.in.peers[i])
+				take(s.in.data[i][:s.in.headers[i].size], &s.in.peers[i], s.stamps[i].arrival(wall, now))
 			}
 		}
+	}
+}
+
+func (s *datagramSocket) clearStamps() {
+	for i := range s.stamps {
+		s.stamps[i] = stamp{}
+		s.in.headers[i].Control = (*byte)(unsafe.Pointer(&s.stamps[i]))
+		s.in.headers[i].SetControllen(int(unsafe.Sizeof(stamp{})))
 	}
 }

@@ -197,7 +197,7 @@ func TestAnswersGoOnlyToTheConnectionsHost(t *testing.T) {
 	defer host.Close()
 	sealer := p.gateway.envelope()
 	forged := sockaddrOf(netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), host.LocalAddr().(*net.UDPAddr).AddrPort().Port()))
-	p.node.takeDatagram(sealer.seal(nil, nil), &forged)
+	p.node.takeDatagram(sealer.seal(nil, nil), &forged, 0)
 	_ = host.SetReadDeadline(time.Now().Add(testTimeout))
 	if _, err := host.Read(make([]byte, datagramBytes)); err != nil {
 		t.Errorf("the echo went elsewhere: %v", err)
@@ -225,7 +225,7 @@ func TestADatagramKeepsItsHeaderWithoutRepeatingIt(t *testing.T) {
 		for f := node.next(t); ; f = node.next(t) {
 			if f.Requests[0].Seq < seq {
 				continue
-			} else if header.Tick = sent.Tick; f.Header != header {
+			} else if header.Sent, header.Tick = sent.Sent, sent.Tick; f.Header != header {
 				t.Fatalf("sent %+v, and got %+v", header, f.Header)
 			}
 			break

@@ -5,6 +5,7 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"time"
 )
 
 // Elsewhere than on Linux there is no socket for datagrams, and polls use the connection.
@@ -27,4 +28,4 @@ func (*datagramSocket) queue([]byte, *sockaddr) {}
 
 func (*datagramSocket) flush() {}
 
-func (*datagramSocket) receive(func([]byte, *sockaddr)) {}
+func (*datagramSocket) receive(func([]byte, *sockaddr, time.Duration)) {}

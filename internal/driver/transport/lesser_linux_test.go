@@ -19,7 +19,7 @@ func TestADatagramCarriesOnlyWhatItsConnectionMay(t *testing.T) {
 		}
 		from := c.shortcut.to
 		gateway.datagrams.mu.Unlock()
-		_, f := node.datagrams.take(sealed, &from)
+		_, f := node.datagrams.take(sealed, &from, 0)
 		return f != nil
 	}
 	eventually(t, "a ping is taken", func() bool { return taken(&wire.Ping{}) })

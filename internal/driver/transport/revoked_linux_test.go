@@ -28,7 +28,7 @@ func TestNothingMoreIsTakenFromADeletedSecret(t *testing.T) {
 
 	deleteOld()
 	p.node.sweep()
-	if _, f := p.node.datagrams.take(datagram, new(sockaddr)); f != nil {
+	if _, f := p.node.datagrams.take(datagram, new(sockaddr), 0); f != nil {
 		t.Error("a datagram was taken")
 	}
 	taken := 0

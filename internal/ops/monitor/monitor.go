@@ -61,7 +61,7 @@ func NewRegistry(version string) *prometheus.Registry {
 	seconds := func(name, help string, read func() time.Duration) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read().Seconds() }))
 	}
-	seconds("spotkv_processor_wait_seconds", "How long the process has lately waited for a processor when it had work, on average.", poller.ProcessorWait)
+	seconds("spotkv_frame_lateness_seconds", "How long frames have lately waited for the network and for a processor.", poller.Lateness)
 	seconds("spotkv_tick_seconds", "For how long the process gathers work, or 0.", poller.Tick)
 	return registry
 }
