@@ -53,7 +53,7 @@ func (w *world) scheduleUpgrade() {
 
 // leftBehind reports whether the upgrade has ended without the old founder: it was given up, or its twin runs the new release.
 func (w *world) leftBehind(m *machine) bool {
-	return m == w.upgrade.last && m.node.Self().Formats.Check(m.node.Atlas()) != nil
+	return m == w.upgrade.last && m.node != nil && m.node.Self().Formats.Check(m.node.Atlas()) != nil
 }
 
 // restartUpgraded does what that node's message asks of the operator.
