@@ -46,8 +46,8 @@ func (b *backlog) noteAnswers(f *wire.Frame, now time.Duration) {
 	}
 }
 
-// noteQueueing takes in how long a round trip to a node has spent in queues.
-func (l *load) noteQueueing(p *peer, queueing, now time.Duration) {
+// noteQueueing takes in how long a round trip to one of the cell's nodes has spent in queues.
+func (l *load) noteQueueing(p *peer, nodes int, queueing, now time.Duration) {
 	b := &p.backlog
 	b.silence = 0
 	switch {
@@ -58,6 +58,8 @@ func (l *load) noteQueueing(p *peer, queueing, now time.Duration) {
 		}
 		b.window = max(b.answered*backlogSpan.Seconds()/backlogMemory.Seconds(), leastWindow)
 		b.adjusted, b.atNode, b.widening = now, true, false
+		// A node that has just stood still has answered nothing. It may also lead twice its share.
+		b.usualRate = max(b.answered/backlogMemory.Seconds(), 2*l.admission.usualRate/float64(nodes))
 	case b.window == 0 || now-b.adjusted < longestRound:
 	case b.queued == 0:
 		b.window = 0

@@ -48,7 +48,8 @@ type version struct {
 	// clipped means that the tables may have rows outside span, from before a split. No reader may see those.
 	clipped bool
 	*life
-	refs *atomic.Int32
+	refs     *atomic.Int32
+	measures measures
 }
 
 // life is shared by the versions of one replica.

@@ -80,18 +80,36 @@ func (m *merge) frees() (size int64) {
 	return size
 }
 
+// measures is what every survey needs of a version's tables. Most versions outlast many surveys, so it is worked out once.
+type measures struct {
+	// of is the version itself. A copy has other tables.
+	of       *version
+	rowBytes int64
+	// depth is as if no table were busy.
+	depth float64
+}
+
+// measure needs the catalog's lock.
+func (v *version) measure() *measures {
+	if v.measures.of != v {
+		_, depth := surveyor{}.deepest(v, math.MaxInt64)
+		v.measures = measures{v, v.tables.RowBytes(), depth}
+	}
+	return &v.measures
+}
+
 func (v *version) garbage() int64 {
 	if len(v.tables) < 2 && !v.clipped {
 		return 0 // no row hides another
 	}
-	return max(v.tables.RowBytes()-v.rowBytes, 0)
+	return max(v.measure().rowBytes-v.rowBytes, 0)
 }
 
 // survey is the merges that are due, the most overdue first, for the worker of
 // small ones and that of large ones.
 type survey struct {
 	merges [2][]merge
-	// depth is the greatest of any shard, as deepest returns it.
+	// depth is the greatest of any shard that is due to be merged, as deepest returns it.
 	depth         float64
 	rows, garbage int64
 }
@@ -142,8 +160,12 @@ func (s surveyor) survey(versions []*version) (found survey) {
 		add(m)
 	}
 	for _, v := range versions {
-		tiers, depth := s.deepest(v, math.MaxInt64)
-		found.depth = max(found.depth, depth)
+		var tiers merge
+		if v.measure().depth >= compactDepth {
+			var depth float64
+			tiers, depth = s.deepest(v, math.MaxInt64)
+			found.depth = max(found.depth, depth)
+		}
 		whole := s.forGarbage(v)
 		whole.overdue, whole.urgency = max(whole.overdue, tiers.overdue), max(whole.urgency, tiers.urgency)
 		if !add(whole) && !add(tiers) {
@@ -185,7 +207,7 @@ func (s surveyor) deepest(v *version, limit int64) (m merge, depth float64) {
 
 func (s surveyor) forGarbage(v *version) merge {
 	overdue := float64(v.garbage()) / max(s.allowed*float64(v.rowBytes), leastGarbageBytes)
-	overdue = max(overdue, float64(v.skipped.Load())/float64(skippedTimes*max(v.tables.RowBytes(), smallMergeBytes)))
+	overdue = max(overdue, float64(v.skipped.Load())/float64(skippedTimes*max(v.measure().rowBytes, smallMergeBytes)))
 	if overdue < 1 || slices.ContainsFunc(v.tables, func(t *table.Table) bool { return s.busy[t] }) {
 		return merge{}
 	}
