@@ -26,6 +26,15 @@ These come from argument and from a model of a cloud in virtual time (`autoscale
 
 My first rule left dry on-demand groups out of the fallback. One that was half filled then had no target, and its machines would have been given back during the drought. Now it keeps its target, and the next group is filled as well.
 
+## What a second reading found
+
+A model-made reading by a tester, also against AWS's reference, found three faults. Seeds were compared as text, so one that was given by name could be drained.
+Two nodes on one host counted as one, so the machine would have been ended when the first was empty. And in a group of several zones, AWS may answer a removal by ending other machines to even the zones out. Such groups and hosts are now refused.
+
+## The drought
+
+`go test ./scenarios -run Drought -drought 10m`, once: two of six pools were reclaimed and stayed dry for ten minutes, and one of two autoscalers was killed. No write of a steady client failed, and it ended with the on-demand machines that it began with.
+
 ## Not built
 
 - A driver for Kubernetes.

@@ -40,7 +40,8 @@ func (c *autoscaleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	loop := &autoscale.Loop{
-		Policy: autoscale.Policy{Sizing: c.sizing(), MaxMachines: c.MaxMachines, DryAfter: c.DryAfter, ShrinkAfter: c.ShrinkAfter, Seeds: c.Seed},
+		Policy: autoscale.Policy{Sizing: c.sizing(), MaxMachines: c.MaxMachines, DryAfter: c.DryAfter, ShrinkAfter: c.ShrinkAfter},
+		Seeds:  c.Seed,
 		DryRun: c.DryRun,
 	}
 	loop.Cloud, err = c.cloud(ctx)

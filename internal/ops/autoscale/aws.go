@@ -1,6 +1,7 @@
 package autoscale
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -34,6 +35,8 @@ func (a AWS) Groups(ctx context.Context) (groups []Group, err error) {
 			group, market := groupOf(described)
 			switch {
 			case !strings.HasPrefix(group.Name, a.Prefix) || market == "" || described.Status != nil: // a status means that it is being deleted
+			case !isOnePool(described):
+				return nil, fmt.Errorf("the group %q must be in one zone, and its size must count machines", group.Name)
 			case market == "spot" || market == "on-demand":
 				groups = append(groups, group)
 			default:
@@ -45,6 +48,12 @@ func (a AWS) Groups(ctx context.Context) (groups []Group, err error) {
 		return nil, fmt.Errorf("no Auto Scaling group of this region starts with %q and has the tag %s", a.Prefix, marketTag)
 	}
 	return groups, nil
+}
+
+// isOnePool is false of a group that AWS would even out over zones by ending machines, or whose machines have weights.
+func isOnePool(described types.AutoScalingGroup) bool {
+	weighted := slices.ContainsFunc(described.Instances, func(i types.Instance) bool { return cmp.Or(aws.ToString(i.WeightedCapacity), "1") != "1" })
+	return len(described.AvailabilityZones) == 1 && !weighted && cmp.Or(aws.ToString(described.DesiredCapacityType), "units") == "units"
 }
 
 func groupOf(described types.AutoScalingGroup) (group Group, market string) {

@@ -22,7 +22,7 @@ type Policy struct {
 	DryAfter time.Duration
 	// ShrinkAfter is how long a spot machine must have been spare.
 	ShrinkAfter time.Duration
-	// Seeds are the addresses of nodes that are never drained.
+	// Seeds are the addresses, with names resolved, of nodes that are never drained.
 	Seeds []string
 
 	unfilled, unjoined spells

@@ -144,11 +144,21 @@ func TestNothingChangesInADryRunOrInDoubt(t *testing.T) {
 			t.Errorf("another cluster's groups give %v", err)
 		}
 		groups, _ := w.Groups(w.t.Context())
+		status.Machines[1].Name = status.Machines[0].Name
+		if _, err := loops[0].Policy.Decide(time.Now(), status, groups); err == nil || !strings.Contains(err.Error(), "several nodes") {
+			t.Errorf("two nodes of one name give %v", err)
+		}
 		status.Cells[0].Planner = 0
 		if _, err := loops[0].Policy.Decide(time.Now(), status, groups); !errors.Is(err, errCellSilent) {
 			t.Errorf("a silent cell gives %v", err)
 		}
 	})
+}
+
+func TestASeedIsKnownByItsName(t *testing.T) {
+	if got := resolve(t.Context(), []string{"localhost:7000"}); !slices.Contains(got, "127.0.0.1:7000") {
+		t.Errorf("localhost is %v", got)
+	}
 }
 
 func TestACommandGetsItsWordsWholeAndItsMistakesNamed(t *testing.T) {

@@ -3,6 +3,7 @@ package autoscale
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 
@@ -34,12 +35,15 @@ var errNoMachineKnown = errors.New("none of the groups' machines is a node of th
 
 // survey joins the groups with the status.
 func survey(status *admin.Status, sizing admin.Sizing, groups []Group) ([]*pool, error) {
-	nodes := nodesByWord(status)
+	nodes, shared := nodesByWord(status)
 	var pools []*pool
 	known, strangers := 0, 0
 	for _, g := range groups {
 		p := &pool{Group: g}
 		for _, name := range g.Machines {
+			if shared[name] {
+				return nil, fmt.Errorf("the machine %q of %q fits several nodes, and to end it for one would take the others", name, g.Name)
+			}
 			p.add(name, nodes[name])
 		}
 		known += len(p.staying) + len(p.leaving)
@@ -60,8 +64,8 @@ func stays(m *wire.MachineStatus) bool { return !isLost(m) && !m.Leaving() }
 func isLost(m *wire.MachineStatus) bool { return m.Silent || m.Gone || m.Fenced }
 
 // nodesByWord finds nodes by name and by host. A machine that came back with an empty disk shares those with its
-// former self, so the node that is most alive counts.
-func nodesByWord(status *admin.Status) map[string]*wire.MachineStatus {
+// former self, so the node that is most alive counts. Shared has the words that fit several live nodes.
+func nodesByWord(status *admin.Status) (nodes map[string]*wire.MachineStatus, shared map[string]bool) {
 	life := func(m *wire.MachineStatus) int {
 		switch {
 		case m == nil:
@@ -73,7 +77,7 @@ func nodesByWord(status *admin.Status) map[string]*wire.MachineStatus {
 		}
 		return 3
 	}
-	nodes := map[string]*wire.MachineStatus{}
+	nodes, shared = map[string]*wire.MachineStatus{}, map[string]bool{}
 	for i := range status.Machines {
 		m := &status.Machines[i]
 		words := []string{m.Name}
@@ -83,12 +87,14 @@ func nodesByWord(status *admin.Status) map[string]*wire.MachineStatus {
 			words = append(words, host)
 		}
 		for _, word := range words {
-			if life(m) > life(nodes[word]) {
+			other := nodes[word]
+			shared[word] = shared[word] || (other != nil && other != m && !isLost(other) && !isLost(m))
+			if life(m) > life(other) {
 				nodes[word] = m
 			}
 		}
 	}
-	return nodes
+	return nodes, shared
 }
 
 func (p *pool) add(name string, node *wire.MachineStatus) {
