@@ -102,6 +102,7 @@ func (p *pipeline) startBatches() {
 func (p *pipeline) startFirst() {
 	if ops := p.pick(p.ops.Front()); len(ops) > 0 {
 		p.start(ops[:1])
+		p.tags.prune()
 		p.submitCalls()
 	}
 }
@@ -281,6 +282,9 @@ func (p *pipeline) retire(b *batch) {
 	p.running[last] = nil
 	p.running = p.running[:last]
 	p.shared.calls.Add(-b.calls())
+	if !b.oneTag {
+		p.giveUpAt = 0
+	}
 	for _, o := range b.ops {
 		o.batch = nil
 	}

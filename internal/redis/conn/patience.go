@@ -136,7 +136,8 @@ func (p *pipeline) keepVigil() {
 		p.send()
 	case over && !v.cut:
 		v.cut = true
-		p.giveUp()
+		p.giveUpCalls(true)
+		o.batch.stream.GiveUp()
 	case !v.resting || p.now < orNever(v.tryAt):
 	case v.seat != nil:
 		p.pingShard()

@@ -142,7 +142,7 @@ type pipeline struct {
 	failsAt time.Duration
 	// outside are the calls that a job has in flight.
 	outside []*router.Call
-	// giveUpAt is when the batches of a client that has closed are given up, or zero.
+	// giveUpAt is when the batch on several tags of a client that has closed is given up, or zero.
 	giveUpAt time.Duration
 	// fence is on the connection's own writes, or nil. fenceWait is its wait for others' fences.
 	fence     *fence
