@@ -29,8 +29,9 @@ func (a *arrivals) look(started time.Time, giveUpClosed func() (queued bool)) {
 }
 
 // begin comes before connections are taken from the kernel's queue, and end once all of those are watched or closed.
+// Only one goroutine may call these, and it may repeat end.
 func (a *arrivals) begin() { a.steps.Add(1) }
-func (a *arrivals) end()   { a.steps.Add(1) }
+func (a *arrivals) end()   { a.steps.Add(a.steps.Load() % 2) }
 
 // watched follows the watching of one, and returns from when it may have been overtaken, or zero.
 func (a *arrivals) watched() (overtakenAt time.Duration) {

@@ -125,6 +125,9 @@ func (d *door) open(n newcomer) {
 		return
 	}
 	c := s.admit(socket, d.port.clustered)
+	if d.waiting.Len() == 0 {
+		d.port.arrivals.end() // before this client is heard, which would pass for overtaking the next
+	}
 	overtakenAt := d.port.arrivals.watched()
 	if overtakenAt != 0 {
 		s.lastHeard.Store(0) // so its own close counts: see noteHeard
