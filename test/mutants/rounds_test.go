@@ -32,8 +32,7 @@ var roundMutants = []struct {
 		{pollsFile, "call.Expired != 0 || call.ToldTime", "call.ToldTime"},
 	}},
 	{"writes that go side by side", pastALateCommand, miscounted, []edit{
-		{"redis/txn/rounds.go", "func(it *item) bool { return !it.write }", "func(*item) bool { return true }"},
-		{"redis/txn/reads.go", "return it.write || it.tags.many", "return it.tags.many"},
+		{"redis/txn/reads.go", "return !it.write && ", "return "},
 		{"redis/txn/reads.go", "router.Call{Tag: first.tags.hash,", "router.Call{Write: first.write, Tag: first.tags.hash,"},
 		{"redis/txn/reads.go", "!read.result.Old", "(!read.result.Old && !r.write)"},
 	}},

@@ -1,11 +1,8 @@
 package txn
 
 import (
-	"slices"
-
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // Neighbouring reads are sent side by side, and nothing is logged or checked. A read that finds an old value (router/old.go)
@@ -32,9 +29,12 @@ type tagRead struct {
 
 // readsSideBySide reports whether some items can be a round of reads.
 func readsSideBySide(items []*item) bool {
-	return len(items) <= mostReads && !slices.ContainsFunc(items, func(it *item) bool {
-		return it.write || it.tags.many || it.InTurn || it.computed || it.has(mayStray)
-	})
+	return len(items) <= mostReads && leading(items, (*item).isPlainRead) == len(items)
+}
+
+// isPlainRead reports whether an item reads one tag and nothing else.
+func (it *item) isPlainRead() bool {
+	return !it.write && !it.tags.many && !it.InTurn && !it.computed && !it.has(mayStray)
 }
 
 // readInOrder runs a job as a round of reads. It answers the first at least.
@@ -93,16 +93,7 @@ func (read *tagRead) answer() (whole bool) {
 		}
 		return false
 	}
-	replies := read.result.Body
-	for _, it := range read.items {
-		reply, rest, err := resp.Cut(replies)
-		if err != nil {
-			return false
-		}
-		it.answer(reply)
-		replies = rest
-	}
-	return true
+	return answerPrefix(read.items, read.result.Body) == len(read.items)
 }
 
 // end gives up the reads that are to be made again, and goes on with the run.
@@ -113,12 +104,5 @@ func (r *readRound) end() {
 		}
 	}
 	r.reads = nil
-	switch {
-	case r.items[0].ended:
-		r.succeed()
-	case r.run.left():
-		r.fail(errLeft)
-	default: // its reply is too large to share a round
-		r.callShard(true)
-	}
+	r.endPrefix()
 }

@@ -76,6 +76,25 @@ func TestReadsBehindANewValueAreMadeAgain(t *testing.T) {
 	})
 }
 
+// A train of reads locks its keys once one has changed. A plain read must not be part of that.
+func TestAPlainReadBesideOneAcrossTagsIsNotCheckedWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 64)
+		k := w.keysApart(3)
+		var reads atomic.Int64
+		w.fault = func(call router.Call, _ *wire.Step) (bool, error) {
+			if call.Tag == cluster.Hash([]byte(k[0])) {
+				reads.Add(1)
+			}
+			return false, nil
+		}
+		w.pipeline(one("get", k[0]), one("mget", k[1], k[2]))
+		if reads.Load() != 1 {
+			t.Errorf("its key was read %d times", reads.Load())
+		}
+	})
+}
+
 func TestReadsOfKeysThatAlwaysChangeTakeARoundEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 64)
