@@ -27,7 +27,6 @@ func (e *Election) noteLeader(leader cluster.ReplicaID) {
 	}
 	e.everLed = true
 	e.settle()
-	e.deposeAgain()
 	e.group.RetryHeld()
 }
 
@@ -36,7 +35,7 @@ func (e *Election) OnLeaderMessage(m *wire.ShardMessage) {
 	if e.timer.state == settled || m.Via != 0 || m.From != e.leader {
 		return
 	}
-	if m.Term == e.term() && e.LiveLeader() != 0 && !e.mayDepose() {
+	if m.Term == e.term() && e.LiveLeader() != 0 {
 		e.settle()
 		e.group.RetryHeld()
 	}
@@ -76,9 +75,6 @@ func (e *Election) onLeaderNews(restarted, returned bool) {
 		e.enter(scheduled, e.stagger())
 	case silent:
 		e.enter(scheduled, StrayAfter/2) // the winner will speak up unasked
-	case e.mayDepose():
-		e.enter(scheduled, e.stagger())
-		e.deposal.due = e.timer.due
 	case returned && e.timer.state != settled:
 		e.settle()
 		e.QuestionLeader()
@@ -117,7 +113,6 @@ func reluctance(p *roster.Peer) uint64 { return 2*codec.Flag(!p.FitToLead()) + c
 
 // Tick starts or queues a campaign that is due, at a replica that does not lead. It reports whether it needs more ticks.
 func (e *Election) Tick() bool {
-	e.relent()
 	if e.timer.state == settled && e.LiveLeader() == 0 {
 		e.enter(scheduled, e.timeout())
 	}

@@ -13,7 +13,6 @@
 //	timer.go           a replica's states between leaders
 //	campaign.go        when to campaign, and which voter goes first
 //	question.go        asking a leader to show itself
-//	slow.go            replacing a leader on a slow machine
 //	takeover.go        campaigning for a call that its leader keeps waiting
 //	voter.go           answering other candidates
 //	ballot.go          counting votes, also of unadmitted voters
@@ -143,7 +142,6 @@ type Election struct {
 	candidacy candidacy
 	ownVote   ownVote
 	hub       hub
-	deposal   deposal
 	patience  patience
 	// deferred is a pre-vote that came while the leader counted as alive. It is answered if the leader's
 	// machine turns out silent, so that a candidate with an earlier verdict need not ask again.

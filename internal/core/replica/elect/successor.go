@@ -26,8 +26,7 @@ func rank(p *roster.Peer) cluster.Millis {
 
 // WantsSuccessor reports whether this replica should not be the one that leads.
 func (t *Transfer) WantsSuccessor() bool {
-	health := t.e.node.roster.Self().Health()
-	return (health != cluster.Well && health != cluster.Slow) || t.Outgoing() // see slow.go
+	return !t.e.node.roster.Self().FitToLead() || t.Outgoing()
 }
 
 // Outgoing reports whether the leader is no voter in the configuration's new half.

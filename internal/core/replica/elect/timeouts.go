@@ -25,11 +25,6 @@ const (
 	// A patience lasts for patienceLife times its own length.
 	patienceLife = 50
 
-	// If a slow machine leads all the same, a follower tries again after a pause that doubles. The first
-	// is short, since the other voters may only have been late to hear: the news came from the slow machine.
-	leastDeposePause = 25 * time.Millisecond
-	mostDeposePause  = time.Second
-
 	// leaveAfter is how long an outgoing leader tries to hand over, before it leaves its successor to an election.
 	leaveAfter = time.Second
 	// damagedLeadRest spaces a damaged replica's transfers. Its successors may be damaged too,
@@ -51,9 +46,6 @@ func (e *Election) stagger() time.Duration { return time.Duration(e.votersAhead(
 
 // questionTimeout is how long a leader has to show itself.
 func (e *Election) questionTimeout() time.Duration { return 2*e.timeout() + e.stagger() }
-
-// shunFor is how long a slow leader's messages are dropped, so that a campaign against it can finish.
-func (e *Election) shunFor() time.Duration { return e.timeout() / 5 }
 
 // transferTimeout bounds each stage of a first transfer, and so how long writes wait on a bad successor.
 func (e *Election) transferTimeout() time.Duration { return e.timeout() * 2 / 3 }

@@ -81,10 +81,10 @@ func (n *Node) transferGap() time.Duration {
 	leaders := time.Duration(max(n.shards.Len()/cluster.ReplicationFactor, n.transfers.mostWaiting+1))
 	self := n.roster.Self()
 	switch {
-	case !self.Prompt():
+	case self.Ailing:
 	case self.Doomed():
 		return max(n.spareTime(), 0) / 2 / leaders
-	case self.AtRisk || self.Draining:
+	case !self.FitToLead():
 		return min(hintedTime/leaders, hintedGap)
 	}
 	return 0

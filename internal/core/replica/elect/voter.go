@@ -44,7 +44,7 @@ func (e *Election) onVoteRequest(m *wire.ShardMessage) {
 			return
 		}
 		e.ownVote.asker = m.Hint
-	case m.From != e.leader && e.LiveLeader() != 0 && !e.outranksSlowLeader(e.peerOf(m.From)):
+	case m.From != e.leader && e.LiveLeader() != 0:
 		// One follower's trouble is no reason to depose a leader, but one to look.
 		e.node.roster.Check(e.LiveLeader())
 		e.QuestionLeader()
