@@ -31,7 +31,7 @@ var takeoverMutants = []struct {
 	caughtBy catcher
 	edit     edit
 }{
-	{"a write that is taken over forgets its first attempt", simulated("TestAWriteThatWasTakenOverIsNotReportedUnapplied", "a write that applied"),
+	{"a write that is taken over forgets its first attempt", catcher{"core/router", "^TestAWriteThatWasTakenOverMayHaveApplied$", "not applied"},
 		edit{gatewaysTakeover, "\t\t\tc.abandon()\n", "c.detach()\n"}},
 	{"a leader that misses every roll", simulated("TestAWaitForFollowersDeposesNobody", "want none"),
 		edit{votersTakeover, "case s.Leads:\n", "case s.Leads && false:\n"}},

@@ -194,6 +194,8 @@ func (w *world) reply(id cluster.NodeID, q *wire.Request) *wire.Reply {
 		}
 	}
 	switch {
+	case q.Poll.Want == wire.WantPresence:
+		return w.answerRoll(id, q)
 	case q.Poll.Want != 0 && w.mute:
 		return nil
 	case q.Poll.Want != 0:
