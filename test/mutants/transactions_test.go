@@ -103,7 +103,7 @@ var transactionMutants = []struct {
 		{attemptFile, "q.kind == wire.Try && a.run.left()", "false"},
 	}},
 	{"a batch of a pipeline that runs backwards", "", notSerializable, []edit{
-		{"redis/txn/places.go", "j.plan = newPlan(", "if len(j.items) == 2 {\nslices.Reverse(j.items)\n}\nj.plan = newPlan("},
+		{"redis/txn/places.go", "j.plan = newPlan(", "if len(j.items) == 2 {\nj.items[0], j.items[1] = j.items[1], j.items[0]\n}\nj.plan = newPlan("},
 	}},
 
 	// Settling.
