@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -198,6 +199,37 @@ func TestSlowScriptsInAPipelineAreNotTakenForStalls(t *testing.T) {
 			time.Sleep(time.Second)
 			p.send(numbered(6*runOps, script)...)
 			p.expect(slices.Repeat([]string{"1"}, 6*runOps)...)
+		})
+	}
+}
+
+func TestOneStallAmongSlowScriptsFailsNone(t *testing.T) {
+	for stalls := range int64(5) {
+		inBubble(t, func(t *testing.T) {
+			backend := working(600 * time.Millisecond)
+			work := backend.Intercept
+			var calls atomic.Int64
+			backend.Intercept = func(call router.Call, apply applyFunc) router.Result {
+				result := work(call, apply)
+				if calls.Add(1) == stalls+1 {
+					result.Worked = 0
+				}
+				return result
+			}
+			dial, stop := servePipesOver(t, backend, Options{WriteHold: DefaultWriteHold})
+			defer stop()
+			p := dial()
+			time.Sleep(time.Second)
+			var scripts []string
+			for range 8 { // each in a call of its own
+				scripts = append(scripts, "eval return(1) 1 k", "hello 3", "eval return(1) 1 k", "hello 2")
+			}
+			p.send(scripts...)
+			for i := range scripts {
+				if err := p.read().Err(); err != nil {
+					t.Errorf("after a stall in call %d, command %d got %v", stalls, i, err)
+				}
+			}
 		})
 	}
 }

@@ -20,7 +20,7 @@ type haste struct {
 	// failedAt is when a batch last failed after a long wait.
 	failedAt time.Duration
 	grace    time.Duration
-	// stalledAt is when the last slow batch ended, if that was a stall.
+	// stalledAt is when a stall last ended.
 	stalledAt time.Duration
 	// writing means that a write has come since no command was unanswered. If a read then outlasted its client, that write would be sent again.
 	writing bool
@@ -79,8 +79,10 @@ func (h *haste) note(p *pipeline, b *batch, failed bool) {
 	case took < stallTime:
 	case b.stalled(took):
 		h.stalledAt = p.now
-	default:
-		h.stalledAt = 0
+	default: // work uses up no hold of the commands behind it
+		for o := range p.ops.Iter() {
+			o.deadline = min(o.deadline+took, p.now+p.holdOf(o.write))
+		}
 	}
 }
 
