@@ -46,12 +46,12 @@ type feedReader struct {
 	torn    bool
 	// silenced means that a shard has been given up on. A later shipper may then miss the parts that an earlier one released.
 	silenced bool
-	// latest has the last change of each hash.
-	latest map[uint64]fed.Change
+	// latest has the last change of each key.
+	latest map[feedtest.Name]fed.Change
 }
 
 func (r *feedReader) start(place feed.Place) {
-	*r = feedReader{chain: feed.At(place, 1), mirror: feedtest.NewMirror(), latest: map[uint64]fed.Change{}}
+	*r = feedReader{chain: feed.At(place, 1), mirror: feedtest.NewMirror(), latest: map[feedtest.Name]fed.Change{}}
 }
 
 func (r *feedReader) knows(hash uint64) bool {
@@ -142,11 +142,12 @@ func (w *world) replay(c *fed.Change) (moves bool) {
 		if !r.knows(record.Hash) {
 			return nil
 		}
-		last := r.latest[record.Hash]
+		name := feedtest.Name{DB: command.DB(record.DB), Hash: record.Hash, Name: string(record.Key)}
+		last := r.latest[name]
 		if c.Index < last.Index || (c.Shard == last.Shard && c.Number < last.Number) {
 			fail(feedOutOfOrder, "%q has change %d of shard %d after change %d of shard %d", record.Key, c.Number, c.Shard, last.Number, last.Shard)
 		}
-		r.latest[record.Hash] = *c
+		r.latest[name] = *c
 		w.reachedIf(record.Kind == fed.Edited, feedHasEdit)
 		moves = moves || strings.HasPrefix(string(record.Key), "fed-")
 		return r.mirror.Apply(record)

@@ -148,7 +148,7 @@ func (c *Chain) Write(ctx context.Context, s *Segment) error {
 	s.Number = c.next
 	file, sum, err := encode(s, *c.previous)
 	if err == nil {
-		err = c.place.Create(ctx, c.name(), bytes.NewReader(file))
+		err = c.place.Create(ctx, c.name(), file.reader())
 	}
 	if errors.Is(err, fs.ErrExist) {
 		var found digest

@@ -68,7 +68,7 @@ func readFile(t testing.TB, file []byte) (*Segment, error) {
 func TestTheStoredSampleReadsAsItWasWritten(t *testing.T) {
 	if *writeSample {
 		file, _, err := encode(sample(), digest{})
-		must(t, errors.Join(err, os.WriteFile("testdata/format-1", file, 0o644)))
+		must(t, errors.Join(err, os.WriteFile("testdata/format-1", slices.Concat(file...), 0o644)))
 	}
 	got, err := readFile(t, sampleFile(t))
 	if err != nil || !reflect.DeepEqual(got, sample()) {

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -62,7 +64,23 @@ var (
 // draft is a block before it is compressed.
 type draft struct {
 	hashes cluster.HashRange
-	plain  []byte
+	// changes has each one's step, and its place in that.
+	changes [][2]int
+}
+
+// plainBuffers hold blocks while they are compressed. Fresh memory for each would cost more than the compression.
+var plainBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (d *draft) compress(steps []Step) (block, []byte) {
+	buffer := plainBuffers.Get().(*[]byte)
+	defer plainBuffers.Put(buffer)
+	plain := (*buffer)[:0]
+	for _, at := range d.changes {
+		plain = steps[at[0]][at[1]].Append(codec.AppendUints(plain, uint64(at[0]), uint64(at[1])))
+	}
+	*buffer = plain
+	frame := compressor.EncodeAll(plain, make([]byte, 0, compressor.MaxEncodedSize(len(plain))))
+	return block{d.hashes, len(frame), len(plain), sha256.Sum256(frame)}, frame
 }
 
 // deal divides the changes among blocks by the hashes of their first records.
@@ -74,7 +92,6 @@ func deal(steps []Step) ([]draft, error) {
 		}
 	}
 	drafts := make([]draft, size/blockBytes+1)
-	total := 0
 	for number, step := range steps {
 		for place := range step {
 			hashes, err := hashesOf(&step[place])
@@ -83,19 +100,13 @@ func deal(steps []Step) ([]draft, error) {
 			}
 			at, _ := bits.Mul64(hashes.First, uint64(len(drafts)))
 			d := &drafts[at]
-			if d.plain == nil {
-				*d = draft{hashes, make([]byte, 0, min(size, blockBytes)*5/4)}
+			if d.changes == nil {
+				d.hashes = hashes
 			}
-			before := len(d.plain)
-			d.hashes = join(d.hashes, hashes)
-			d.plain = step[place].Append(codec.AppendUints(d.plain, uint64(number), uint64(place)))
-			total += len(d.plain) - before
+			d.hashes, d.changes = join(d.hashes, hashes), append(d.changes, [2]int{number, place})
 		}
 	}
-	if total > MaxSegmentBytes {
-		return nil, fmt.Errorf("a segment holds at most %d bytes, and this has %d", MaxSegmentBytes, total)
-	}
-	return slices.DeleteFunc(drafts, func(d draft) bool { return d.plain == nil }), nil
+	return slices.DeleteFunc(drafts, func(d draft) bool { return d.changes == nil }), nil
 }
 
 // hashesOf returns a range that has all of a change's records.
@@ -117,7 +128,7 @@ func join(a, b cluster.HashRange) cluster.HashRange {
 }
 
 // encode returns a segment's file and its digest.
-func encode(s *Segment, previous digest) ([]byte, digest, error) {
+func encode(s *Segment, previous digest) (pieces, digest, error) {
 	drafts, err := deal(s.Steps)
 	if err != nil {
 		return nil, digest{}, err
@@ -125,19 +136,50 @@ func encode(s *Segment, previous digest) ([]byte, digest, error) {
 	x := index{Header: s.Header, Previous: previous, Blocks: make([]block, len(drafts))}
 	frames := make([][]byte, len(drafts))
 	var compressing errgroup.Group
-	for i, d := range drafts {
+	compressing.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range drafts {
 		compressing.Go(func() error {
-			frames[i] = compressor.EncodeAll(d.plain, nil)
-			x.Blocks[i] = block{d.hashes, len(frames[i]), len(d.plain), sha256.Sum256(frames[i])}
+			x.Blocks[i], frames[i] = drafts[i].compress(s.Steps)
 			return nil
 		})
 	}
 	err = compressing.Wait()
+	total := 0
+	for _, b := range x.Blocks {
+		total += b.PlainBytes
+	}
+	if total > MaxSegmentBytes {
+		return nil, digest{}, fmt.Errorf("a segment holds at most %d bytes, and this has %d", MaxSegmentBytes, total)
+	}
 
 	encoded := codec.Marshal(&x)
 	sum := sha256.Sum256(encoded)
 	head := append(codec.AppendBytes([]byte(magic), encoded), sum[:]...)
-	return slices.Concat(append([][]byte{head}, frames...)...), sum, err
+	return append(pieces{head}, frames...), sum, err
+}
+
+// pieces is a file that need not be copied into one buffer.
+type pieces [][]byte
+
+func (p pieces) reader() *io.SectionReader {
+	size := 0
+	for _, piece := range p {
+		size += len(piece)
+	}
+	return io.NewSectionReader(p, 0, int64(size))
+}
+
+// ReadAt implements io.ReaderAt.
+func (p pieces) ReadAt(to []byte, offset int64) (n int, err error) {
+	for i := 0; i < len(p) && n < len(to); i++ {
+		skipped := min(offset, int64(len(p[i])))
+		offset -= skipped
+		n += copy(to[n:], p[i][skipped:])
+	}
+	if n < len(to) {
+		return n, io.EOF
+	}
+	return n, nil
 }
 
 // readIndexBytes reads as much of a file as decodeIndex needs, or all of a damaged one that is shorter.

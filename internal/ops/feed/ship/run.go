@@ -25,8 +25,7 @@ type run struct {
 
 	// due means that this round's segment has not been cut, and overdue that it waits for no more answers.
 	due, overdue bool
-	// idle counts the rounds since the last segment.
-	idle int
+	rounds       int
 	// writing is the segment on its way to the place, or nil. written gets the outcome.
 	writing *feed.Segment
 	written chan error
@@ -76,8 +75,8 @@ func (r *run) loop(ctx context.Context) (err error) {
 }
 
 func (r *run) beginRound() {
-	r.idle++
-	if r.trouble != nil && r.idle%10 == 0 {
+	r.rounds++
+	if r.trouble != nil && r.rounds%10 == 0 {
 		r.Log.Warn("a shard does not give its changes", "error", r.trouble)
 	}
 	r.due, r.overdue, r.trouble = true, false, nil
@@ -170,8 +169,7 @@ func switchCall(to cluster.HashRange, id change.FeedID, done func(router.Result)
 
 func (r *run) cutIfDue(ctx context.Context) {
 	roundOver := r.due && (r.overdue || !r.sequencer.Busy())
-	wanted := r.sequencer.HasNews() || r.idle >= idleRounds || !r.State().Active
-	due := (roundOver && wanted) || r.sequencer.Ready() >= budget/2
+	due := roundOver || r.sequencer.Ready() >= budget/2
 	if r.writing != nil || !due {
 		return
 	}
@@ -183,7 +181,7 @@ func (r *run) cutIfDue(ctx context.Context) {
 	if len(segment.Gaps) > 0 {
 		r.lastGap, r.gapMoment = segment.Number, moment+1
 	}
-	r.writing, r.due, r.idle = segment, false, 0
+	r.writing, r.due = segment, false
 	go func() {
 		r.written <- r.insist(ctx, mayPass, func() error { return r.chain.Write(ctx, segment) })
 	}()

@@ -20,10 +20,8 @@ import (
 const (
 	// Interval is how often every shard is asked. A round that is not over after half of it is written as far as it has come.
 	Interval = time.Second
-	// A segment is written after idleRounds even if it has no change, which shows readers and spares that the shipper lives.
-	idleRounds = 3
-	// A spare takes over after silentRounds without a segment.
-	silentRounds = 8
+	// Each round has a segment, even with no change. A spare takes over after silentRounds without one.
+	silentRounds = 5
 	// budget bounds the changes that wait to be written, and again those that wait for each other. A segment is cut at half of it.
 	budget = 256 << 20
 )
