@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/lab/provider"
 	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
@@ -29,12 +30,12 @@ func TestTheManualOnChanges(t *testing.T) {
 	page := readFile(s, "../docs/changes.md")
 	endpoint := server.Conditional(t)
 	seed := s.machines(func(m provider.Machine) bool { return m.Role == provider.OnDemand })[0].Addr
-	local := strings.NewReplacer("spotkv ", "exec "+binary+" ", "10.0.0.5:7000", seed, "cluster.secret", filepath.Join(s.dir, "cluster.secret"),
-		"s3://my-bucket/spotkv", "s3://backups/spotkv --s3-endpoint "+endpoint, "my-bucket", s3test.Bucket)
+	local := []string{"spotkv ", "exec " + binary + " ", "10.0.0.5:7000", seed, "cluster.secret", filepath.Join(s.dir, "cluster.secret"),
+		"s3://my-bucket/spotkv", "s3://backups/spotkv --s3-endpoint " + endpoint, "my-bucket", s3test.Bucket}
 	s.must(os.WriteFile(filepath.Join(dir, "kcat"), []byte("#!/bin/sh\ncat >> topic\n"), 0o700))
 	examples := regexp.MustCompile(`(?m)^spotkv .*`).FindAllString(page, -1)
 	next := func() *exec.Cmd {
-		cmd := exec.CommandContext(t.Context(), "sh", "-c", local.Replace(strings.TrimSuffix(examples[0], " &")))
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", strings.NewReplacer(local...).Replace(strings.TrimSuffix(examples[0], " &")))
 		cmd.Dir, cmd.Env, cmd.Stdout = dir, append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH")), new(bytes.Buffer)
 		cmd.Stderr, examples = cmd.Stdout, examples[1:]
 		return cmd
@@ -49,6 +50,8 @@ func TestTheManualOnChanges(t *testing.T) {
 	shipper := s.background(next())
 	s.until("there is a base", func() bool { return strings.Contains(status(), "The last base is of") })
 	s.must(s.client.HSet(t.Context(), "order:7", "state", "paid").Err())
+	local = append(local, "2027-01-10T05:06:00Z", time.Now().Format(time.RFC3339Nano))
+	time.Sleep(100 * time.Millisecond)
 	s.must(s.client.Del(t.Context(), "order:6").Err())
 	printing := next()
 	s.ends(printing, 0, "")
@@ -79,6 +82,11 @@ func TestTheManualOnChanges(t *testing.T) {
 	files, _ := filepath.Glob(filepath.Join(server.Dir, s3test.Bucket, "warehouse", "*.jsonl.gz"))
 	if ops := opsIn(s, files); ops["key"] != 2 || ops["set"] != 42 || ops["del"] != 1 {
 		t.Errorf("the warehouse has %v", ops)
+	}
+
+	s.ends(next(), 0, "then had 3 keys")
+	if order := s.client.Get(t.Context(), "order:6").Val(); order != "placed" {
+		t.Errorf("the order that was deleted is restored as %q", order)
 	}
 
 	s.must(shipper.Process.Signal(syscall.SIGTERM))

@@ -164,7 +164,11 @@ func (c *fedCluster) replay(mirror *feedtest.Mirror, base *backup.Manifest, upTo
 				}))
 			}
 			if totals && settled && len(step) > 1 {
-				c.checkTotals(mirror, segment.Number)
+				c.checkTotals(fmt.Sprint("within segment ", segment.Number), func(name, key string) int64 {
+					reply, _ := command.Reply(mirror.Read(name, key))
+					n, _ := strconv.ParseInt(string(reply.Text), 10, 64)
+					return n + reply.Int
+				})
 				moments++
 			}
 		}
@@ -173,20 +177,30 @@ func (c *fedCluster) replay(mirror *feedtest.Mirror, base *backup.Manifest, upTo
 	return moments
 }
 
-func (c *fedCluster) checkTotals(mirror *feedtest.Mirror, segment uint64) {
-	money, jobs := 0, int64(0)
+// checkTotals takes a function that runs a command with a number for its reply.
+func (c *fedCluster) checkTotals(when string, number func(name, key string) int64) {
+	var money, jobs int64
 	for i := range fedAccounts {
-		balance, _ := command.Reply(mirror.Read("get", fmt.Sprint("account:", i)))
-		n, _ := strconv.Atoi(string(balance.Text))
-		money += n
+		money += number("get", fmt.Sprint("account:", i))
 	}
 	for i := range fedQueues {
-		length, _ := command.Reply(mirror.Read("llen", fmt.Sprint("queue:", i)))
-		jobs += length.Int
+		jobs += number("llen", fmt.Sprint("queue:", i))
 	}
 	if money != 0 || jobs != fedJobs {
-		c.Fatalf("within segment %d the accounts sum to %d, and there are %d jobs", segment, money, jobs)
+		c.Fatalf("%s the accounts sum to %d, and there are %d jobs", when, money, jobs)
 	}
+}
+
+// restoreMoney spoils the accounts and the queues, and gets them back as they were at a time.
+func (c *fedCluster) restoreMoney(at time.Time) {
+	for i := range fedAccounts {
+		c.insist("del", fmt.Sprint("account:", i), fmt.Sprint("queue:", i))
+	}
+	c.ends(c.operate("restore", "--from", c.place, "--until", at.Format(time.RFC3339Nano), "--existing", "keep"), 0, "requests since that backup")
+	c.checkTotals("after the restore", func(name, key string) int64 {
+		n, _ := c.client.Do(c.Context(), name, key).Int64()
+		return n
+	})
 }
 
 // insist repeats a write that may be repeated.
@@ -262,6 +276,8 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	busy, busyFolder := c.baseAfter(c.shipped().Number)
 
 	t.Log("a database is flushed, and old carts are restored")
+	c.shipped()
+	underLoad := time.Now()
 	c.insist("copy", "queue:0", "copied", "db", 1, "replace")
 	c.insist("copy", "ballast:1", "copied too", "db", 1, "replace")
 	other := redis.NewClient(&redis.Options{Addr: c.client.Options().Addr, DB: 1})
@@ -275,6 +291,9 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	if moments < 100 {
 		t.Error("those are too few")
 	}
+
+	t.Log("a moment under load is restored")
+	c.restoreMoney(underLoad)
 
 	t.Log("a recovery makes a gap, and a base makes up for it")
 	c.awaitHealth()

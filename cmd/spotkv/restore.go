@@ -12,6 +12,7 @@ type restoreCommand struct {
 	From    string  `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is. Of a series it takes the newest, unless this names one of its folders."`
 	Partial bool    `help:"Take a backup that lacks some shards. The exit code is then still 1."`
 	Hashes  *string `placeholder:"FIRST-LAST,..." help:"Take only the keys of these ranges of hashes. 'recover' prints those of the shards that it recreates."`
+	Until   *string `placeholder:"TIME|latest" help:"Restore the moment of this time, in RFC 3339, from the place of 'backup --follow'."`
 	loadFlags
 	transferFlags
 	s3Flags
@@ -32,6 +33,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.showing(ctx, c.Match, func(o backup.Options) error {
+		o.Hashes = hashes
+		if c.Until != nil {
+			return c.restoreUntil(ctx, storage, o)
+		}
 		read := backup.ReadManifest
 		if c.Partial {
 			read = backup.ReadAnyManifest
@@ -45,21 +50,27 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("Reading %s, of cluster %v.\nThe backup has %s.\n", storage, manifest.Cluster.ID, describeBackup(manifest))
-		if c.VerifyOnly {
-			if err = c.verify(ctx, manifest, storage, o); err == nil {
-				fmt.Println("Every file is whole.")
-			}
-			return errors.Join(err, manifest.CheckWhole())
-		}
-		session, err := dialCluster(ctx, c.Seed, c.SecretFile)
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		o.Hashes, o.Afresh, o.Fleet = hashes, c.Afresh, c.fleet(c.Seed, c.SecretFile)
-		tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
-		return errors.Join(c.report("Restored", tally, err), manifest.CheckWhole())
+		return c.restore(ctx, manifest, storage, o)
 	})
+}
+
+func (c *restoreCommand) restore(ctx context.Context, manifest *backup.Manifest, storage backup.Storage, o backup.Options) error {
+	if c.VerifyOnly {
+		o.Hashes = nil
+		err := c.verify(ctx, manifest, storage, o)
+		if err == nil {
+			fmt.Println("Every file is whole.")
+		}
+		return errors.Join(err, manifest.CheckWhole())
+	}
+	session, err := dialCluster(ctx, c.Seed, c.SecretFile)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	o.Afresh, o.Fleet = c.Afresh, c.fleet(c.Seed, c.SecretFile)
+	tally, err := manifest.Restore(ctx, storage, session, c.Existing, o)
+	return errors.Join(c.report("Restored", tally, err), manifest.CheckWhole())
 }
 
 // verify has the nodes read the files, if a seed is named and answers.

@@ -194,7 +194,7 @@ func (w *world) awaitMirror() {
 			}
 			replica := m.replicas[shard].replica
 			m.drive.inspected = true
-			err := truth.AddRows(replica.Rows(), replica.Hashes().Span(), 0)
+			err := truth.AddRows(replica.Rows(), replica.Hashes().Span())
 			m.drive.inspected = false
 			if err != nil {
 				fail(feedDiffers, "shard %d cannot be read: %v", shard, err)

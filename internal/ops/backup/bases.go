@@ -32,6 +32,10 @@ func CheckSeries(ctx context.Context, place Storage, of cluster.ID, o Options) e
 
 // NewestBase returns a series' last whole backup that began after a segment of its feed, with its folder. It returns no manifest if there is none.
 func NewestBase(ctx context.Context, place Storage, o Options) (*Manifest, Storage, error) {
+	return o.newestBase(ctx, place, func(*Manifest) bool { return true })
+}
+
+func (o *Options) newestBase(ctx context.Context, place Storage, fits func(*Manifest) bool) (*Manifest, Storage, error) {
 	s, err := o.openSeries(ctx, place)
 	if errors.Is(err, errNoSeries) {
 		return nil, nil, nil
@@ -46,7 +50,7 @@ func NewestBase(ctx context.Context, place Storage, o Options) (*Manifest, Stora
 		}
 		f := s.folder(whole[most-1])
 		m, err := s.soundManifest(ctx, f)
-		if err != nil || (m != nil && m.Segment != 0) {
+		if err != nil || (m != nil && m.Segment != 0 && fits(m)) {
 			return m, f.Storage, err
 		}
 	}
@@ -69,19 +73,19 @@ func EachEntry(ctx context.Context, from Storage, m *Manifest, start int, o Opti
 
 // Has reports whether a whole backup has what a change did to the keys of a hash.
 func (m *Manifest) Has(c *change.Change, hash uint64) bool {
-	copied := m.copyOf(hash)
+	copied := &m.Shards[m.placeAt(hash)].Copied
 	return c.Index <= copied.Index || (c.Part != nil && slices.Contains(copied.Committed, c.Part.ID))
 }
 
-// copyOf returns what the backup says of its copy of the shard with a hash.
-func (m *Manifest) copyOf(hash uint64) *Copied {
+// placeAt returns the place among the Shards of the one with a hash.
+func (m *Manifest) placeAt(hash uint64) int {
 	shard := m.Cluster.RootAt(hash)
 	for {
-		copied := &m.Shards[m.placeOf(shard)].Copied
-		if m.Cluster.Hashes(shard, copied.Depth).Has(hash) {
-			return copied
+		at := m.placeOf(shard)
+		if m.Cluster.Hashes(shard, m.Shards[at].Depth).Has(hash) {
+			return at
 		}
-		for child := range m.Cluster.Children(shard, 0, copied.Depth) {
+		for child := range m.Cluster.Children(shard, 0, m.Shards[at].Depth) {
 			if m.Cluster.Hashes(child, m.Cluster.BornAt(child)).Has(hash) {
 				shard = child
 			}

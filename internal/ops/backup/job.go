@@ -72,7 +72,7 @@ func (o *Options) matches(key []byte) bool {
 
 // Progress is how far one pass has got.
 type Progress struct {
-	// Pass is "copied", "verified", "prepared", "restored", "exported", "compared", "imported" or "checked".
+	// Pass is "copied", "verified", "prepared", "restored", "replayed", "exported", "compared", "imported" or "checked".
 	Pass string
 	// Shards of AllShards are done, and Contents is what they hold.
 	Shards, AllShards int

@@ -20,6 +20,16 @@ type Segment struct {
 // changes in order, and only whole transactions, but for those that a Gap names.
 type Step []change.Change
 
+// Whole reports whether the step has every part of its transaction. One that has not follows a gap.
+func (s Step) Whole() bool {
+	for i := range s {
+		if part := s[i].Part; part == nil || part.Home == s[i].Shard {
+			return part == nil || len(s) > len(part.Others)
+		}
+	}
+	return false
+}
+
 // Header is what a segment says besides its changes.
 type Header struct {
 	// Number counts the segments from one.

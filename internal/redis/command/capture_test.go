@@ -67,7 +67,7 @@ func (s *fedShard) run(words []string, kinds ...change.Kind) {
 		return
 	}
 	truth := feedtest.Contents{}
-	err := truth.AddRows(&rows.Overlay{Top: s.shard.Rows, Base: rows.Empty{}}, s.shard.Span, 0)
+	err := truth.AddRows(&rows.Overlay{Top: s.shard.Rows, Base: rows.Empty{}}, s.shard.Span)
 	got, _ := s.mirror.Contents()
 	if differences := got.Differences(truth, 0); err != nil || differences != nil {
 		s.Fatalf("after %.20q: %v, %v", words[:2], err, differences)

@@ -164,13 +164,9 @@ func (f *Format) appendRecord(dst []byte, l *line, r *change.Record) ([]byte, er
 		}
 		return f.appendEntry(dst, l, &e), nil
 	case change.Edited:
-		var commands []command.Args
-		for in := codec.NewReader(r.Body); in.More(); {
-			args, err := command.ReadArgs(&in, nil)
-			if err != nil {
-				return nil, err
-			}
-			commands = append(commands, args)
+		commands, err := command.EditsOf(r)
+		if err != nil {
+			return nil, err
 		}
 		s := spellingOf(slices.Concat(commands...))
 		dst = appendArray(s.appendName(f.begin(dst, l), "commands"), commands, s.appendTexts)

@@ -1,0 +1,231 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// To restore to a time, a base and the feed's changes up to then are first made into one more backup, in a temporary place.
+// That is then restored as any other is, with all the same rules. journal/restore-until.md has the reasons.
+
+// Moment is a time that a place can give, with the base to begin from.
+type Moment struct {
+	Time time.Time
+	Base *Manifest
+	// Folder is the base's, within the place.
+	Folder Storage
+	place  Storage
+}
+
+// FindMoment checks that a place's feed reaches a time, and finds the last base that was finished by then.
+// The zero time stands for the latest that the feed reaches.
+func FindMoment(ctx context.Context, place Storage, at time.Time, o Options) (*Moment, error) {
+	var last *feed.Header
+	err := o.retry(ctx, isPassing, func() (err error) {
+		last, err = feed.Last(ctx, place)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", place, err)
+	}
+	if at.IsZero() {
+		at = time.UnixMilli(int64(last.Through))
+	}
+	m := &Moment{Time: at.Truncate(time.Millisecond), place: place}
+	if m.date() > last.Through {
+		return nil, fmt.Errorf("the feed reaches only %s. Name that time or an earlier one, or pass --until latest", feed.Date(last.Through))
+	}
+	var earliest time.Time
+	m.Base, m.Folder, err = o.newestBase(ctx, place, func(base *Manifest) bool {
+		earliest = base.Finished
+		return !base.Finished.After(m.Time)
+	})
+	switch {
+	case err != nil || m.Base != nil:
+		return m, err
+	case earliest.IsZero():
+		return nil, errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun")
+	}
+	return nil, fmt.Errorf("no base is as old as that: the earliest time that can be restored is %s", feed.Date(cluster.Millis(earliest.UnixMilli()+1)))
+}
+
+func (m *Moment) date() cluster.Millis { return cluster.Millis(m.Time.UnixMilli()) }
+
+// Write makes a backup of the moment in an empty place. It is the same each time, so a restore of it can be resumed.
+// It returns that backup's manifest, which it does not store, and how many requests it has added to the base.
+func (m *Moment) Write(ctx context.Context, to Storage, o Options) (_ *Manifest, requests int, err error) {
+	records, err := newShardSpool(len(m.Base.Shards))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer records.Close()
+	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}}
+	if err := c.readFeed(ctx, &o); err != nil {
+		return nil, 0, err
+	}
+	made := *m.Base
+	made.ID, made.Started, made.Finished = fmt.Sprintf("%s-until-%d", m.Base.ID, m.date()), m.Time, m.Time
+	made.Shards = slices.Clone(m.Base.Shards)
+	err = o.eachShard(ctx, "replayed", made.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
+		at := m.Base.placeOf(shard)
+		file, err := o.store(ctx, to, filing{Shard: shard, run: func() string { return made.ID }}, func(w encoder) (Copied, error) {
+			return m.replayShard(ctx, shard, records, w, &o)
+		})
+		if err != nil {
+			return Contents{}, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		made.Shards[at].Copied, made.Shards[at].Stored, made.Shards[at].Bases = file.Copied, file.Stored, nil
+		return file.Contents, nil
+	})
+	return &made, c.requests, err
+}
+
+// replayShard writes one of the base's shards with its records applied.
+func (m *Moment) replayShard(ctx context.Context, shard cluster.ShardID, records *shardSpool, w encoder, o *Options) (Copied, error) {
+	p, replay := m.Base.part(shard), command.NewReplay()
+	copied := p.Copied
+	copied.Contents = Contents{}
+	if err := o.read(ctx, m.Folder, p, func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) }); err != nil {
+		return copied, err
+	}
+	err := records.each(m.Base.placeOf(shard), func(chunk []byte) error {
+		return errors.Join(ctx.Err(), (&change.Change{Records: chunk}).EachRecord(replay.Apply))
+	})
+	if err != nil {
+		return copied, err
+	}
+	if err := w.begin(); err != nil {
+		return copied, local(err)
+	}
+	err = replay.Export(func(e *command.Entry) error {
+		copied.add(contentsOf(e))
+		return local(w.add(e))
+	})
+	return copied, err
+}
+
+// cutter picks the requests that belong to a moment.
+//
+// A segment's steps are not in the order of their dates, so no prefix has just those up to a time. It takes each step that was made
+// by then, unless that follows one on the same key which was not. So it has whole transactions and each key's changes in order,
+// whatever the clocks have said.
+type cutter struct {
+	*Moment
+	// hashes, unless it is empty, has those that are wanted.
+	hashes  Hashes
+	records *shardSpool
+	// later has the keys of the steps that were left out.
+	later    map[recordKey]bool
+	requests int
+}
+
+type recordKey struct {
+	hash uint64
+	db   uint8
+	name string
+}
+
+func (c *cutter) readFeed(ctx context.Context, o *Options) error {
+	chain := feed.At(c.place, c.Base.Segment+1)
+	for through := cluster.Millis(0); through < c.date(); {
+		var segment *feed.Segment
+		err := o.retry(ctx, isPassing, func() (err error) {
+			segment, err = chain.Read(ctx, cluster.AllHashes)
+			return err
+		})
+		if errors.Is(err, feed.ErrNotYet) {
+			return fmt.Errorf("%w: %s is missing", ErrDamaged, feed.Name(chain.Next()))
+		} else if err != nil {
+			return err
+		}
+		if err := c.takeSegment(segment); err != nil {
+			return err
+		}
+		through = segment.Through
+	}
+	return c.records.flush()
+}
+
+func (c *cutter) takeSegment(segment *feed.Segment) error {
+	for _, gap := range segment.Gaps {
+		if gap.Since < c.date() && c.hashes.overlap(gap.Hashes) {
+			return fmt.Errorf("%v.\nName %s or an earlier time, or one after the next base", gap, feed.Date(gap.Since))
+		}
+	}
+	for _, step := range segment.Steps {
+		if err := c.takeStep(step); err != nil {
+			return fmt.Errorf("segment %d: %w", segment.Number, err)
+		}
+	}
+	return nil
+}
+
+func (c *cutter) takeStep(step feed.Step) error {
+	records, inBase, err := c.lacking(step)
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	// A transaction has happened once any shard has committed it.
+	date := slices.MinFunc(step, func(a, b change.Change) int { return cmp.Compare(a.Date, b.Date) }).Date
+	switch later := date > c.date() || c.followsLater(records); {
+	case later && inBase:
+		return errors.New("the base has part of a transaction that is dated after that time, as the clocks differed. Name a later time")
+	case later:
+		for i := range records {
+			for _, key := range changedKeys(&records[i]) {
+				c.later[key] = true
+			}
+		}
+		return nil
+	case !step.Whole() && len(c.hashes) == 0:
+		return fmt.Errorf("a transaction lacks a part, which is in a gap. Name %s or an earlier time", feed.Date(date-1))
+	}
+	c.requests++
+	for i := range records {
+		if err := c.records.add(c.Base.placeAt(records[i].Hash), &records[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacking returns the records of a step that the base lacks, and reports whether it has others.
+func (c *cutter) lacking(step feed.Step) (records []change.Record, inBase bool, err error) {
+	for i := 0; i < len(step) && err == nil; i++ {
+		err = step[i].EachRecord(func(r *change.Record) error {
+			switch {
+			case r.Kind == change.Lost: // a gap stands for it
+			case c.Base.Has(&step[i], r.Hash):
+				inBase = true
+			default:
+				records = append(records, *r)
+			}
+			return nil
+		})
+	}
+	return records, inBase, err
+}
+
+func (c *cutter) followsLater(records []change.Record) bool {
+	return len(c.later) > 0 && slices.ContainsFunc(records, func(r change.Record) bool {
+		return slices.ContainsFunc(changedKeys(&r), func(key recordKey) bool { return c.later[key] })
+	})
+}
+
+// changedKeys returns the keys that a record changes.
+func changedKeys(r *change.Record) []recordKey {
+	keys := []recordKey{{r.Hash, r.DB, string(r.Key)}}
+	if r.Kind == change.Renamed && len(r.Body) > 0 {
+		keys = append(keys, recordKey{r.Hash, r.Body[0], string(r.Body[1:])})
+	}
+	return keys
+}

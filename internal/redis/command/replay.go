@@ -1,0 +1,182 @@
+package command
+
+import (
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/eval"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// replayTime is later than any date at which a record says that something has happened.
+const replayTime cluster.Millis = 1 << 44
+
+// Replay is keys, tokens and scripts in memory, to which a backup's entries and the feed's records are applied. Nothing in it expires.
+type Replay struct {
+	evaluator *Evaluator
+	rows      rows.Overlay
+	call      eval.Call
+}
+
+// NewReplay returns an empty one.
+func NewReplay() *Replay {
+	return &Replay{evaluator: NewEvaluator(nil), rows: rows.Overlay{Top: rows.NewLayer(), Base: rows.Empty{}}}
+}
+
+// do runs one request. The cluster has taken it once, so it is held to no limit.
+func (r *Replay) do(run func(*Request) error) (err error) {
+	r.call = eval.Call{
+		Tx: r.call.Tx, Span: cluster.AllHashes.Span(), Writable: true, Format: cluster.BuildFormats.Newest,
+		Lane: eval.Long, Now: replayTime, Stamp: r.call.Stamp + 1,
+	}
+	r.call.Tx.Begin(r.rows)
+	x := r.evaluator.begin(&r.call)
+	defer survive(x, &err)
+	x.Following, x.Admitted = true, true
+	return run(x)
+}
+
+// Add replaces what has an entry's name. A key's entries must come in order.
+func (r *Replay) Add(e *Entry) error {
+	if !e.IsKey() {
+		return r.changeHidden(e.Kind, e.Name, &keyspace.Record{Kind: keyspace.StringKind, Expiry: e.Expiry, Payload: e.Values[0]})
+	}
+	return r.do(func(x *Request) error {
+		restorer := NewRestorer(x, RestoreRules{Overwrite: true})
+		return restorer.Apply(e)
+	})
+}
+
+// changeHidden stores a token or a script, or with nil removes it.
+func (r *Replay) changeHidden(kind EntryKind, name []byte, record *keyspace.Record) error {
+	h := keyspace.Head{Hash: cluster.Hash(name), Class: keyspace.ScriptRows, Name: name}
+	if kind == TokenEntry && len(name) <= hashLen {
+		return ErrMalformed
+	} else if kind == TokenEntry {
+		h = tokenHead(name[hashLen:], (&Entry{Kind: kind, Name: name}).Hash())
+	}
+	return r.do(func(x *Request) error {
+		if record == nil {
+			x.RemoveHead(&h)
+		} else {
+			h.Record = *record
+			x.PutHead(&h)
+		}
+		return nil
+	})
+}
+
+// Run runs a command that is no script, and returns its reply, which is valid until the next use of the Replay.
+func (r *Replay) Run(db DB, args Args) (reply []byte, err error) {
+	err = r.do(func(x *Request) error {
+		x.DB, x.proto = keyspace.DB(db), resp.RESP2
+		err := x.Run(Lookup(args[0]), args)
+		reply = x.Out
+		return err
+	})
+	return reply, err
+}
+
+// Apply makes the change of a record. It fails if that does not fit what the key holds.
+func (r *Replay) Apply(record *change.Record) error {
+	err := r.apply(record)
+	if err != nil {
+		return fmt.Errorf("the change of %.128q in database %d: %w", record.Key, record.DB, err)
+	}
+	return nil
+}
+
+func (r *Replay) apply(record *change.Record) error {
+	switch kind := EntryKind(record.Type); {
+	case record.Kind == change.Lost:
+		return fmt.Errorf("it is missing: %s", record.Body)
+	case record.Kind == change.Entire:
+		e, err := DecodeEntry(record.Body)
+		if err != nil {
+			return err
+		}
+		return r.Add(&e)
+	case kind == TokenEntry || kind == ScriptEntry:
+		return r.changeHidden(kind, record.Key, nil)
+	}
+	return r.applyToKey(record)
+}
+
+func (r *Replay) applyToKey(record *change.Record) error {
+	if record.DB >= Databases || (record.Kind == change.Renamed && (len(record.Body) == 0 || record.Body[0] >= Databases)) {
+		return ErrMalformed
+	}
+	var edits []Args
+	err := r.do(func(x *Request) error {
+		h, err := x.LoadIn(keyspace.DB(record.DB), record.Key)
+		switch {
+		case err != nil:
+		case record.Kind == change.Renamed:
+			err = moveHere(x, keyspace.DB(record.Body[0]), record.Body[1:], &h)
+		case record.Kind == change.Edited && !h.Exists():
+			err = errNoKey
+		case record.Kind == change.Edited:
+			edits, err = EditsOf(record)
+			edits = append(edits, expiryArgs(record))
+		case h.Exists():
+			x.Remove(&h)
+		}
+		return err
+	})
+	for i := 0; i < len(edits) && err == nil; i++ {
+		_, err = r.Run(DB(record.DB), edits[i])
+	}
+	return err
+}
+
+func moveHere(x *Request, db keyspace.DB, key []byte, to *keyspace.Head) error {
+	from, err := x.LoadIn(db, key)
+	if err == nil && (!from.Exists() || from.Hash != to.Hash) {
+		err = errNoKey
+	}
+	if err == nil {
+		x.Transfer(&from, to)
+	}
+	return err
+}
+
+func expiryArgs(r *change.Record) Args {
+	if r.Expiry == 0 {
+		return Args{[]byte("persist"), r.Key}
+	}
+	return Args{[]byte("pexpireat"), r.Key, keyspace.Number(r.Expiry)}
+}
+
+// EditsOf returns the commands in an Edited record.
+func EditsOf(r *change.Record) (commands []Args, err error) {
+	for in := codec.NewReader(r.Body); in.More(); {
+		args, err := ReadArgs(&in, nil)
+		if err != nil {
+			return nil, err
+		}
+		commands = append(commands, args)
+	}
+	return commands, nil
+}
+
+// Export gives all that it holds, in the order of a backup. Emit must not keep the entry.
+func (r *Replay) Export(emit func(*Entry) error) error {
+	return ExportRows(&r.rows, cluster.AllHashes.Span(), emit)
+}
+
+// ExportRows gives the entries of some rows, whose expiries it takes for dates.
+func ExportRows(from rows.Reader, span rows.Span, emit func(*Entry) error) (err error) {
+	e := Exporter{Rows: from, Emit: emit}
+	from.Scan(span, func(key, value []byte) bool {
+		err = e.Add(key, value)
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	return e.Finish()
+}
