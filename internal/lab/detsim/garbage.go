@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -94,7 +95,7 @@ func (s *stage) churnAtRandom() {
 func (s *stage) churn(c churn, db command.DB) {
 	s.rest()
 	// An earlier story may have left a value of another type.
-	key, before := fmt.Sprint("{", s.key.name, "}churn", s.now.Milliseconds()), s.storedBytes(s.lead, s.shard)
+	key, before := fmt.Sprint("{", s.key.name, "}churn", s.now.Milliseconds()), s.keyBytes(s.lead, s.shard)
 	writes, writing, end := 0, c.writers, s.now+churnTime
 	var write func()
 	write = func() {
@@ -119,7 +120,7 @@ func (s *stage) churn(c churn, db command.DB) {
 	limit := 2*before + 3*live + int64(s.setup.checkpointBytes)
 	for ; writing > 0; s.pass(100 * time.Millisecond) {
 		for _, m := range s.members(s.shard) {
-			if stored := s.storedBytes(m, s.shard); stored > limit {
+			if stored := s.keyBytes(m, s.shard); stored > limit {
 				fail(outgrown, "%s stores %d bytes of shard %d after %d writes, of which %d at most are live", m.name, stored, s.shard, writes, before+live)
 			}
 		}
@@ -141,10 +142,21 @@ func (s *stage) deleteLargeSet(db command.DB, members int, crash bool) {
 }
 
 // storedBytes sums the rows of a machine's replica.
-func (w *world) storedBytes(m *machine, shard cluster.ShardID) (sum int64) {
+func (w *world) storedBytes(m *machine, shard cluster.ShardID) int64 {
+	return m.sumRows(shard, func([]byte) bool { return true })
+}
+
+// keyBytes leaves out the changes that wait for the feed's shipper, which may be away.
+func (w *world) keyBytes(m *machine, shard cluster.ShardID) int64 {
+	return m.sumRows(shard, func(key []byte) bool { return !w.feeds || key[cluster.RowPrefixLen] != eval.FeedRows })
+}
+
+func (m *machine) sumRows(shard cluster.ShardID, counts func(key []byte) bool) (sum int64) {
 	if s := m.replicas[shard]; s != nil {
 		s.replica.Rows().Scan(s.replica.Hashes().Span(), func(key, value []byte) bool {
-			sum += int64(len(key) + len(value))
+			if counts(key) {
+				sum += int64(len(key) + len(value))
+			}
 			return true
 		})
 	}
