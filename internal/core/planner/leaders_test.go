@@ -30,3 +30,16 @@ func TestLeadersEvenOutWithinAMinute(t *testing.T) {
 		atMost(t, "a machine's leaders", m.leaders()(h), share*5/4)
 	}
 }
+
+func TestAFewBusyShardsMoveOnlyATrickleOfLeaders(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, layout{pools: []int{4, 4, 4, 4, 4, 4}, shards: 900, bytes: mb, linkRate: 1000 * mbit})
+	m.run(time.Minute)
+	for rank, i := range m.rnd.Perm(len(m.sets)) {
+		m.sets[i].load = 2000 / float64(rank+1)
+		m.touch(m.sets[i])
+	}
+	before := m.orders[wire.MoveLeader]
+	m.run(10 * time.Second)
+	atMost(t, "transfers in ten seconds", m.orders[wire.MoveLeader]-before, int(10*time.Second/leaderGap)+1)
+}

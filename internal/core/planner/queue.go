@@ -230,7 +230,7 @@ func (p *Planner) send(s *shard, next step) {
 			out.Guest = new(o.to.Machine.Machine)
 		}
 	case wire.MoveLeader:
-		out.Node = o.to.ID
+		out.Node, p.leaderAt = o.to.ID, p.now+leaderGap
 	default:
 	}
 	p.out = append(p.out, out)
