@@ -1,6 +1,6 @@
 # The feed's formats
 
-Nothing writes a feed yet. These formats come first, so that capture in the shard, the shipper and the readers can be built side by side.
+Capture is in [feed-capture.md](feed-capture.md), and the shipper in [feed-shipping.md](feed-shipping.md).
 `base/change` has what a shard stores, and `ops/feed` the files. `ops/feed/testdata/format-1` is the sample. It may change until a release writes feeds.
 
 ## The problem
