@@ -1,6 +1,6 @@
 # The feed's formats
 
-Capture is in [feed-capture.md](feed-capture.md), and the shipper in [feed-shipping.md](feed-shipping.md).
+These formats came first, so that [capture](feed-capture.md), [the shipper](feed-shipping.md) and the readers could be built on them.
 `base/change` has what a shard stores, and `ops/feed` the files. `ops/feed/testdata/format-1` is the sample. It may change until a release writes feeds.
 
 ## The problem
@@ -37,5 +37,4 @@ A store that ignores conditional writes lets two shippers write one number. The 
 | Read, JSON | 594, 552, 591 | 962, 1,185, 1,075 | |
 
 So the format alone carries the full fleet, though with little to spare for values that do not compress. Those gain nothing from more cores. I guess that the time goes to faulting in fresh memory, since the
-segment is copied four times, and the slowest runs were the first. That was not profiled. Reusing the buffers is the first thing to try.
-The shipper's real risks are not measured here: fetching from 2,000 nodes, and uploading 190 MB each second, which one request cannot do.
+segment is copied four times, and the slowest runs were the first. That was not profiled. The buffers have been reused since.

@@ -1,0 +1,34 @@
+# Capturing changes in the shard
+
+## The problem
+
+Every saved write must reach the feed, whatever command made it, also one that is added later. That must survive moves, splits and elections, cost nothing while it is off, and never hold up a write or a rescue.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where is a change noticed? | Where a key's head or members are written. At the request's end each touched key gets one record, from what it then holds | `Observer.KeyChanged`. Each command must remember to call it, and a transaction's commit, the sweep and restores do not |
+| A large collection | The commands that edited it, in a form that repeats exactly: `SPOP` becomes `SREM`. If a command does not say how, the whole key | Always the whole key, which would ship a megabyte for each push. Or only commands, where one that forgot would be missed in silence |
+| A transaction's part | Its records are made at the commit, from the rows that it then writes. Only edits are staged | To stage whole records, which stores each value once more while the locks are held |
+| How does a value get into the log? | Once. The change's row refers to the tail of the key's row in the same entry | Twice, which doubles what a write sends to each replica |
+| Where do unshipped changes live? | As rows of the shard. Fresh ones wait in a queue beside the memory table until a checkpoint, and most are trimmed before that | In the log, which would then be kept for the shipper, and is not part of a copy. Or in the memory table at once, which costs an insertion and a tombstone each |
+| The shipper is away | A node bounds its backlog, and its leaders drop the largest. That leaves a hole in their numbers | To refuse or slow writes |
+| A request that changes over 18 MiB | A record that says that it is lost | To split it over entries, which would need a second kind of transaction |
+
+`TestTheFeedRebuildsEveryKey` rebuilds every key from the records of random commands, and another test fails if some writing command is never drawn for it.
+
+## Bugs that the tests found
+
+- A key was noted as touched only after the shard's row of counts had been written, so its record was made from the wrong rows.
+- A replica that was mending its disk trimmed fresh changes without tombstones, though the image that it was mending from had their rows. One of 400 seeds found it. It now writes tombstones while it mends.
+
+## Cost
+
+[Performance](../docs/performance.md#the-feed-of-changes) has the figures. The aims were under 5% more CPU and under 10% more p99 in a wave.
+In a profile on four shared cores, 1.3% of a node's time was in the feed's own code, and asking an idle shard cost about 40 µs.
+At the peak of writes, checkpoints come faster than the shipper's rounds, so fresh changes reach the tables and are compacted. Extra rounds for busy shards should mend that, and were not tried.
+
+## Limits
+
+When a consumer of a stream's group was last seen is not in the feed, unless the whole key is. A backlog adds to the size of each copy of its shard.
