@@ -8,3 +8,5 @@
 | The plant whose line called `Insert` in `test/mutants` | | Follows its line, which now calls `insert` | It plants the same bug |
 | `test/secured` | Ran a scheduled backup | Runs it with `--follow` | That does all that it did, and ships changes too |
 | `ops/feed/testdata/format-1` | | Written anew | No release has written a feed |
+
+**Checked** by a model that did not write the change. Without `-feed` nothing is laxer. The order is promised by key, so two keys of one tag may be shipped in another order than they were written, which the manual must not deny.
