@@ -165,6 +165,46 @@ func TestRoundsEndAtTheFirstFailure(t *testing.T) {
 	}
 }
 
+// A client that ends its input, as `nc -N` does, is served only what is under way by then.
+func TestAShortPipelineIsOneRunPastAnErrorReplyOrATransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 64)
+		k := w.keysApart(3)
+		done := make(chan []Result)
+		requests := []Request{one("mset", k[0], "x", k[1], "y"), one("incr", k[0]), one("mset", k[1], "1", k[2], "1"), one("incr", k[2])}
+		w.NewStream().Run(requests, func(results []Result) { done <- results })
+		if got := <-done; len(got) != len(requests) || string(got[3].Reply) != ":2\r\n" {
+			t.Errorf("got %v", got)
+		}
+		w.atRest()
+	})
+}
+
+func TestNoRoundFollowsATrainThatWasGivenUpOrIsNotConfirmed(t *testing.T) {
+	for _, failure := range []error{nil, errRefused} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newTimedWorld(t, 64)
+			k := w.keysApart(3)
+			s, done := w.NewStream(), make(chan []Result)
+			w.fault = func(_ router.Call, step *wire.Step) (bool, error) {
+				if step == nil || step.Kind != wire.Show {
+					return false, nil
+				}
+				if failure == nil {
+					s.GiveUp()
+				}
+				return false, failure
+			}
+			s.Run([]Request{one("mset", k[0], "1", k[1], "1"), one("incr", k[2])}, func(results []Result) { done <- results })
+			if got := <-done; len(got) != 1 {
+				t.Errorf("after %v it got %v", failure, got)
+			}
+			w.want(one("exists", k[2]), "0")
+			w.atRest()
+		})
+	}
+}
+
 func TestNoRoundBeginsAfterItsCallerHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 64)
