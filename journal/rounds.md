@@ -85,3 +85,6 @@ I had expected the gradual rule to win. It failed because a pipeline in rounds m
 
 `test/mutants/rounds_test.go` has the model's bugs that rounds can have, and those of counts: heard with the reply, from before a restart, of an earlier entry, and an expiry.
 The connection's simulation found one real bug. After a failure, a run was cut behind its first patient request that had *ended*, which had meant failed. With rounds that may have succeeded, so later writes that had applied were sent again.
+
+A client that ends its input, as `nc -N` does, is served only the run that is under way. At first a run ended at any error reply and at any transaction, so such a client's later writes got `NOTAPPLIED`.
+No test had noticed. A comparison with 0.9 on real processes showed it. The run now goes on, unless its caller may repeat the request that got the error.
