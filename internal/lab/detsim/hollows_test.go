@@ -64,6 +64,9 @@ func TestAPlannersVerdictOnAParentLeavesTheChildItsVoter(t *testing.T) {
 		m := c.followers[0]
 		mend := c.sever(&m.host)
 		c.split()
+		id := c.ledger(parent).newest().On(m.id).ID
+		c.holdCopies() // so that the child cannot replace it, and no snapshot tells it of the split
+		c.sendOrder(c.leader(parent), parent, wire.DropReplica, 0, id)
 		if !c.awaitRemoval(m, time.Minute) {
 			fail("a machine that is cut off stays a member", "")
 		}
@@ -72,7 +75,7 @@ func TestAPlannersVerdictOnAParentLeavesTheChildItsVoter(t *testing.T) {
 		if !c.await(time.Minute, func() bool { return m.replicas[child] != nil }) {
 			fail("the child's replica goes with the parent's", "")
 		}
-		if m.replicas[child].doubtful {
+		if m.replicas[child].doubtful || m.replicas[child].replica.ID() != id {
 			fail("the child has lost a vote", "%v", m.replicas[child].replica)
 		}
 		tell(false)
