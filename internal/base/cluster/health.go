@@ -81,7 +81,7 @@ func Lasts(n int, horizons []Millis) Millis {
 // FitToLead reports whether the machine should hold any leadership.
 func (m *Machine) FitToLead() bool { return m.Health() == Well }
 
-// SlowSilence is how long a slow machine may be quiet before it is taken for dead. Nothing waits for it, so there is no hurry.
+// SlowSilence is how long a slow machine may be quiet before it is taken for dead. Calls pass it over, so there is no hurry.
 const SlowSilence = time.Second
 
 // Prompt reports whether a request may wait for the machine.

@@ -116,15 +116,6 @@ func TestSilentDeath(t *testing.T) {
 	}
 }
 
-func TestPoolMatesAreProbed(t *testing.T) {
-	w := newWorld(t, 4)
-	w.dead[1], w.dead[6] = true, true
-	w.call(false)
-	if !w.router.fleet.byID[6].silent {
-		t.Fatal("the pool-mate's death went unnoticed")
-	}
-}
-
 func TestMachinePastItsDeadlineIsSkippedUntilHeard(t *testing.T) {
 	w := newWorld(t, 4)
 	w.machines[0].Deadline = w.clock().Wall.Add(time.Second)

@@ -31,7 +31,6 @@ func (r *Router) check(p *peer) {
 	p.owes = true
 	if !p.silent && r.fleet.seemsDead(p) {
 		r.fleet.markSilent(p)
-		r.fleet.probePool(p)
 	}
 	if p.silent {
 		r.watches.abandon(p.ID)
@@ -56,13 +55,7 @@ func (r *Router) investigate(p *peer) {
 		// Another packet shows the kernel a lost one long before its own timeout would.
 		r.fleet.ping(p, max(pingAfter, p.pinged-p.challenged), optional)
 	}
-	if overtaken && !p.withPool {
-		r.fleet.checkPool(p)
-	}
 	ripe := quiet >= r.fleet.silentAfter(p)-pingAfter-watchInterval
-	if overtaken && ripe {
-		r.probeStandIns(p)
-	}
 	if !overtaken || (ripe && c.delays.asked <= p.challenged) {
 		r.fleet.seekWitness(c, max(watchInterval, quiet/4))
 	}
@@ -94,26 +87,5 @@ func (r *Router) sendOrWait(c *call) {
 		r.send(c, nil)
 	default:
 		r.hold(c, silentLeader)
-	}
-}
-
-// probeStandIns pings the voters that would get a quiet node's calls, in time to
-// pass over one that is dead too. The first is asked to check that node, so that the
-// cell's suspicion timeout and the gateway's run side by side.
-func (r *Router) probeStandIns(quiet *peer) {
-	for c := quiet.calls.first; c != nil; c = c.links[placeLink].next {
-		s := c.shard
-		for range s.voters {
-			if id := s.voters[s.turn]; id == quiet.ID || id == 0 {
-				s.nextTurn()
-			}
-		}
-		if p := r.fleet.byID[s.voters[s.turn]]; p != nil {
-			if !quiet.reported && !p.silent && len(c.Body) < wire.LargeBytes && r.fleet.mayReact(r.fleet.cells[p.Cell], useful) {
-				quiet.reported = true
-				r.out.Control(p.Contact(), &wire.Ping{Suspect: quiet.ID, Sent: r.now.Mono})
-			}
-			r.fleet.probe(p, useful)
-		}
 	}
 }

@@ -3,8 +3,6 @@ package router
 import (
 	"testing"
 	"time"
-
-	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // It runs for only a moment between stalls, and each time finds the requests that have come meanwhile.
@@ -28,26 +26,5 @@ func TestAStarvedGatewayRefusesNothingAndAccusesNobody(t *testing.T) {
 	}
 	if timeout := r.fleet.cells[0].delays.suspicionTimeout(w.now); timeout > 200*ms {
 		t.Errorf("its own stalls have stretched the timeout to %v", timeout)
-	}
-}
-
-func TestLateNodesDoNotPutOffTheVerdictOnAPool(t *testing.T) {
-	w := newCrowd(1, crowdMessages)
-	r, load := w.routers[0], w.openLoop(500, w.inCell(0))
-	w.late = map[cluster.NodeID]time.Duration{3: 400 * ms, 4: 400 * ms}
-	w.run(3*time.Second, load)
-	pool := []cluster.NodeID{2, 7, 12, 17}
-	for _, id := range pool {
-		w.late[id] = time.Hour
-	}
-	wrong := r.Sent().FalseVerdicts.Load()
-	w.run(300*ms, load)
-	for _, id := range pool {
-		if !r.fleet.byID[id].silent {
-			t.Errorf("it still waits for node %d", id)
-		}
-	}
-	if w.run(time.Second, load); r.Sent().FalseVerdicts.Load() > wrong {
-		t.Error("it took a late node for dead")
 	}
 }

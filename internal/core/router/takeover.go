@@ -108,15 +108,13 @@ func (r *Router) lookAt(s *shard) {
 	step, due := r.nextStep(s)
 	if due <= r.now.Mono {
 		due = r.now.Mono
-		switch {
-		case step == askOthers:
-			r.askOthers(s)
-		case step == urge:
-			r.urge(s)
-		case !s.cell.delays.congested():
+		switch step {
+		case askLeader:
 			r.beginRoll(s)
-		default: // where all are late, another leader would be no quicker
-			due += max(r.leaderWait(s), watchInterval)
+		case askOthers:
+			r.askOthers(s)
+		case urge:
+			r.urge(s)
 		}
 	}
 	r.takeovers.lookBy(s, due)
@@ -161,6 +159,7 @@ func (r *Router) rollDueFor(c *call) time.Duration {
 	leader := cmp.Or(r.fleet.byID[s.leader], c.peer)
 	since := min(c.sent, r.now.Mono-r.fleet.quiet(leader)) // it may have kept other requests waiting already
 	since = max(since, min(leader.ranAt, c.sent+(runningWaits-1)*wait))
+	since = max(since, r.fleet.stalls.resumed) // its own stall delays every answer
 	due := since + wait + r.leeway(leader)
 	if s.roll == nil {
 		return due
@@ -169,12 +168,15 @@ func (r *Router) rollDueFor(c *call) time.Duration {
 		wait = max(wait, s.cell.delays.suspicionTimeout(r.now.Mono))
 	}
 	// The rolls of one call grow apart, so that it makes few however long it takes.
-	return max(due, s.roll.began+max(wait, min(s.roll.began-c.began, time.Second)/2))
+	return max(due, s.roll.began+max(wait, min(s.roll.began-c.began, mostSuspicionTimeout)))
 }
 
 // leaderWait returns how long a leader may keep a small call before the roll is called.
 func (r *Router) leaderWait(s *shard) time.Duration {
 	d := &s.cell.delays
+	if d.congested() { // all are late, so only a leader that is gone is worth replacing
+		return d.suspicionTimeout(r.now.Mono)
+	}
 	return max(s.cell.atLeader.Wait(d.trip), leastLeaderWait) + queuesInWrite*d.queueing
 }
 

@@ -95,6 +95,23 @@ func TestACallReplacesTheLeaderThatKeepsItWaiting(t *testing.T) {
 	}
 }
 
+func TestNoCallWaitsForTheVerdictOnALostPool(t *testing.T) {
+	underLoad(t, func(l *load, victim *machine) {
+		inPool := func(m *machine) bool { return m.facts.Pool == victim.facts.Pool }
+		late := l.machinesWhere(func(m *machine) bool { return !inPool(m) && !m.facts.OnDemand })[0]
+		l.stallFor(time.Hour, stalls{mean: time.Millisecond, stolen: 0.01, lag: 400 * time.Millisecond}, &late.host)
+		l.pass(3 * time.Second)
+		l.waits = [2][]time.Duration{}
+		l.vanish(l.machinesWhere(inPool)...)
+		l.pass(2 * time.Second)
+		longest := slices.Max(slices.Concat(l.waits[:]...))
+		t.Logf("the longest call took %v", longest)
+		if longest > 2*takeoverTime {
+			t.Error("that is too long")
+		}
+	})
+}
+
 func TestAWaitForFollowersDeposesNobody(t *testing.T) {
 	onQuietShard(t, func(w *world, shard cluster.ShardID, call func(router.Call, ...string) *timed) {
 		lead, rolls := w.leader(shard), 0
