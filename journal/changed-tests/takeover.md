@@ -3,3 +3,5 @@
 - `TestPoolMatesAreProbed` and `TestLateNodesDoNotPutOffTheVerdictOnAPool` (`router`) required a gateway to take a lost pool for dead soon, the second within 300 ms and beside late nodes. That served only to move calls, which a takeover now does without a verdict, so the probes of pools are gone.
   `TestNoCallWaitsForTheVerdictOnALostPool` (`detsim`) loses a pool beside a late node, and allows no read or write more than 80 ms.
 - `TestASlowMachineIsFoundSoonAfterASharedTrouble` stopped waiting when the machine had no leaders, and then required its verdict. A takeover can now come first. It waits for both, within the same 2 s.
+
+**Checked** by a model that did not write the change. The new test judges the calls themselves, in the same trouble, and by a shorter limit than the verdict had.
