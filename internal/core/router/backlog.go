@@ -56,7 +56,9 @@ func (l *load) noteQueueing(p *peer, nodes int, queueing, now time.Duration) {
 		if !slices.Contains(l.behind, p) {
 			l.behind = append(l.behind, p)
 		}
-		b.window = max(b.answered*backlogSpan.Seconds()/backlogMemory.Seconds(), leastWindow)
+		// Quick answers from memory hide how long the others queue.
+		span := backlogSpan.Seconds() * min(float64(backlogSpan)/float64(queueing), 1)
+		b.window = max(b.answered/backlogMemory.Seconds()*span, leastWindow)
 		b.adjusted, b.atNode, b.widening = now, true, false
 		// A node that has just stood still has answered nothing. It may also lead twice its share.
 		b.usualRate = max(b.answered/backlogMemory.Seconds(), 2*l.admission.usualRate/float64(nodes))
@@ -75,6 +77,24 @@ func (p *peer) hasRoom() bool {
 }
 
 func (p *peer) isOpen() bool { return p.backlog.queued == 0 && p.hasRoom() }
+
+// linesAtLeader returns the lines of a call's leader if it must wait there, or else nil. A poll can do without the leader.
+func (r *Router) linesAtLeader(c *call) *lines {
+	cell := c.shard.cell
+	if len(cell.behind) == 0 || (!c.Write && !c.AtLeader && !cell.polls.crowded()) {
+		return nil
+	}
+	leader := r.fleet.byID[c.shard.leader]
+	if leader == nil || leader.isOpen() {
+		return nil
+	}
+	return &leader.backlog.lines
+}
+
+// outOfTime reports whether a write that was just refused has less time left than the refusal took. Another attempt would end as ErrUnknown.
+func (c *call) outOfTime(now time.Duration) bool {
+	return c.Write && !c.mayApply() && c.expires-now < now-c.sent
+}
 
 // serveBacklogs is admitWaiting for a cell's nodes.
 func (r *Router) serveBacklogs(cell *cell) {

@@ -1,10 +1,12 @@
 package router
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 func TestANodeThatIsBehindIsSentOnlyWhatItCanAnswer(t *testing.T) {
@@ -41,5 +43,20 @@ func TestANodeThatIsOnlyLateIsNotHeldBack(t *testing.T) {
 	w.late = map[cluster.NodeID]time.Duration{1: 150 * ms}
 	if _, p99, refused := summarize(t, w.run(5*time.Second, load), nil); p99 > 300*ms || refused > 0 {
 		t.Errorf("a p99 of %v, and %d refused", p99, refused)
+	}
+}
+
+// The leader keeps each attempt waiting for a worker, and then refuses it.
+func TestAWriteIsNotSentAgainWithLessTimeThanItsRefusalTook(t *testing.T) {
+	w := newWorld(t, 1)
+	w.call(true)
+	w.script(wire.Busy)
+	w.delay = 250 * ms
+	var err error
+	w.step(func() {
+		w.router.Submit(Call{Write: true, Deadline: w.clock().Mono + 650*ms, Body: []byte("body"), Done: func(r Result) { err = r.Err }})
+	})
+	if w.run(2 * time.Second); !errors.Is(err, ErrNotApplied) {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -211,7 +211,7 @@ func (f *Front) queueing() time.Duration {
 	if waiting.Len() == 0 {
 		return 0
 	}
-	return min(f.now-waiting.Front().queued, HoldFor)
+	return min(f.now-waiting.Front().queued, WaitFor/2)
 }
 
 // AppliedOver returns a fixed view of the applied rows, given one of those on disk.
