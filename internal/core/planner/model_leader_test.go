@@ -176,7 +176,8 @@ func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, s
 	for _, r := range s.config.Members {
 		old := m.byID[r.Node]
 		lends := !standby && m.safe(s) < cluster.SavePools && old.Departing() && h.Horizon() > old.Horizon()
-		if r.Pool == pool && !lends && (!standby || !r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
+		awaitedAnchor := !standby && r.Standby && old.OnDemand && !old.up() // see awaitsAnchor
+		if r.Pool == pool && !lends && !awaitedAnchor && (!standby || !r.Standby) && (r.Role == cluster.Learner || r.ID != replaces) {
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
