@@ -41,7 +41,10 @@ func (r *Roster) Opens(w *Window, to *Peer) time.Duration {
 	}
 	opens := w.filled + windowLost
 	if to != nil && to.echoed >= w.filled {
-		opens = to.answered + min(to.answered-to.echoed, mostRest)
+		opens = to.answered
+		if to.returned < w.filled { // or the round trip spans an outage, and elections may be waiting
+			opens += min(to.answered-to.echoed, mostRest)
+		}
 	} else if r.now < opens {
 		return opens
 	}
