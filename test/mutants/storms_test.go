@@ -22,7 +22,7 @@ var stormMutants = []struct {
 		{"core/router/admission.go", "return float64(a.inFlight.len+len(a.orphans)+1) <= a.window", "return true"},
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
-		{"core/router/poll.go", "max(cell.polls.patience.Wait(cell.delays.trip), pollTicks*p.tick)", "5 * time.Millisecond"},
+		{"core/router/poll.go", "max(cell.delays.secondTryAfter(&cell.polls.patience), pollTicks*p.tick)", "5 * time.Millisecond"},
 		{"core/router/poll.go", "case r.mayHedge(cell, &c.poll):", "case true:"},
 	}},
 	{"second tries that take no notice of queues", "notice", stayedStormy, []edit{

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/stat"
 )
 
 // A router's one measure of a cell is the round trips to its nodes, less the time that they worked
@@ -145,6 +146,13 @@ func (d *delays) suspicionTimeout(now time.Duration) time.Duration {
 // tail is twice the longest round trip that two nodes have taken of late.
 func (d *delays) tail(now time.Duration) time.Duration {
 	return (d.slowest[1].until - now) / suspicionDecay
+}
+
+// secondTryAfter returns how long a call waits before a hedge or a roll call. Queues at only a quarter of the
+// nodes do not move the median, but a second try would lengthen those very queues. So the call gets time for them too.
+func (d *delays) secondTryAfter(p *stat.Patience) time.Duration {
+	const queuesInCall = 4
+	return p.Wait(d.trip) + queuesInCall*d.queueing
 }
 
 // congested reports whether the cell has more work than it can do promptly.

@@ -22,10 +22,7 @@ import (
 const (
 	// leastLeaderWait is about what a takeover takes, so a shorter wait would gain nothing.
 	leastLeaderWait = 4 * time.Millisecond
-	// A write may meet queuesInWrite of the cell's longer queues, on its way to the leader and its followers and back.
-	// A roll would only lengthen them.
-	queuesInWrite = 4
-	// A leader has graceTrips of the cell's round trips to answer the roll before the others are asked, and leastGrace at least.
+	// A leader has graceTrips of the cell's longer round trips to answer the roll, or as long as a quick write takes, and leastGrace at least.
 	graceTrips = 2
 	leastGrace = time.Millisecond
 	// A machine that answers other requests promptly is running, so its shards get up to runningWaits times the wait.
@@ -137,7 +134,7 @@ func (r *Router) nextStep(s *shard) (step, time.Duration) {
 	case l.othersAsked == 0 && (l.answers > 0 || leader == nil || leader.silent):
 		return askOthers, r.now.Mono
 	case l.othersAsked == 0:
-		return askOthers, l.began + max(graceTrips*s.cell.delays.trip, leastGrace) + r.leeway(leader)
+		return askOthers, l.began + s.cell.grace() + r.leeway(leader)
 	case l.epoch != s.epoch: // it may not have asked the leader
 		return askLeader, r.now.Mono
 	case l.vacant():
@@ -177,7 +174,12 @@ func (r *Router) leaderWait(s *shard) time.Duration {
 	if d.congested() { // all are late, so only a leader that is gone is worth replacing
 		return d.suspicionTimeout(r.now.Mono)
 	}
-	return max(s.cell.atLeader.Wait(d.trip), leastLeaderWait) + queuesInWrite*d.queueing
+	return max(d.secondTryAfter(&s.cell.atLeader), leastLeaderWait)
+}
+
+// grace returns how long a leader has to answer the roll before the others are asked.
+func (l *load) grace() time.Duration {
+	return max(graceTrips*(l.delays.trip+l.delays.queueing), l.atLeader.Quick(), leastGrace)
 }
 
 // leeway returns how much later than others a machine may answer through no fault of its own:
