@@ -9,8 +9,9 @@ import (
 const (
 	// pathDrift allows for clocks whose rates differ by one part in so many.
 	pathDrift = 10_000
-	// A delay that never ends is a longer way or a step of a clock, and no queue. It is forgotten within a few pathMemory.
-	pathMemory = 8 * time.Second
+	// A delay that every datagram of a span shares is a longer way, or a clock that was stepped or slewed, and no queue.
+	// A span has spanDatagrams and lasts for spanTime, at least.
+	spanDatagrams, spanTime = 12, 250 * time.Millisecond
 	// keptDelays is how many of the latest datagrams the median goes by.
 	keptDelays = 32
 )
@@ -20,6 +21,9 @@ const (
 type Path struct {
 	// least is the shortest time that one took, plus the difference of the two clocks, as of at.
 	least, at time.Duration
+	// The present span began at since, has had count datagrams, and their least delay was shared.
+	since, shared time.Duration
+	count         int
 }
 
 // Arrived takes in a datagram that was sent at some time by its sender's Now, and that the kernel got at
@@ -27,14 +31,22 @@ type Path struct {
 func (p *Path) Arrived(sent, arrived time.Duration) { pace.delays.add(p.delay(sent, arrived)) }
 
 func (p *Path) delay(sent, arrived time.Duration) time.Duration {
-	took, gap := arrived-sent, max(arrived-p.at, 0)
+	took := arrived - sent
 	if p.at == 0 {
 		p.least = took
 	}
-	forgotten := float64(took-p.least) * min(float64(gap)/float64(pathMemory), 1)
-	p.least = min(p.least+gap/pathDrift+time.Duration(forgotten), took)
+	p.least = min(p.least+max(arrived-p.at, 0)/pathDrift, took)
 	p.at = arrived
-	return took - p.least
+	delay := took - p.least
+	if p.count == 0 || delay < p.shared {
+		p.shared = delay
+	}
+	p.count++
+	if p.count >= spanDatagrams && arrived-p.since >= spanTime {
+		p.least += p.shared
+		p.since, p.count = arrived, 0
+	}
+	return delay
 }
 
 // delays are those of the latest datagrams, from all senders.

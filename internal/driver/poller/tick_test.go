@@ -63,8 +63,8 @@ func TestAProcessTicksOnlyWhileItIsShort(t *testing.T) {
 		ticks        bool
 	}{
 		"quiet":                        {weather: quiet},
-		"quiet, beside a fast clock":   {weather: quiet, fast: 100 * us},
-		"quiet, beside a slow clock":   {weather: quiet, fast: -100 * us},
+		"quiet, beside a fast clock":   {weather: quiet, fast: 500 * us},
+		"quiet, beside a slow clock":   {weather: quiet, fast: -500 * us},
 		"a busy network":               {weather: weather{500 * us, 0, 0, 1600 * us}, ticks: true},
 		"a host that pauses":           {weather: weather{500 * us, 50 * us, 10_000 * us, 0}},
 		"busy processors":              {weather: weather{500 * us, 1600 * us, 0, 0}, ticks: true},
