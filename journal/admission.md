@@ -1,5 +1,7 @@
 # Admission, and one budget for lateness
 
+**[A later entry](overload.md) changes when calls are refused, and adds a window for one node.**
+
 This supersedes the budget of `reads-under-overload.md`, and the gateway's half of `false-alarms.md`.
 
 ## The problem

@@ -37,7 +37,9 @@ The unchanged runs differ so much that these show only that no change was a fix.
 
 A smaller window did not free the processors. With most gateways at the least window, the median round trip was still 43 ms or more, and the cell only served less.
 The last change left no `UNKNOWN` among writes that were evaluated late, but turned hundreds away, and a stall that begins after the evaluation still catches its writes.
-Not tried: a gateway that refuses, unsent, the calls for a node that is far behind while the cell is congested.
+
+Gateways now [hold back the calls for a node that is behind](../overload.md), and a waiting call replaces its leader. With both, three runs side by side on an idle machine had 15, 26 and 178 errors among about 115,000 operations.
+Most came in the first five seconds. They were not traced. Each of 64 gateways may have eight calls at any node, so that window hardly binds here.
 
 `cell-storm.yaml` meets such errors too where its calm already fills the processors. At about 1,900 µs of processor time for an operation, on a machine busy with other work, six of seven runs broke that limit alone,
 with 1 to 938 errors. Two of three did at `54dfc73`. Those runs were not traced.
