@@ -54,6 +54,7 @@ Callers that give up in line also start an overload, since 9,000 of them may hav
 
 The router's verdicts did nothing for them: goodput was 3 to 17%, and refusals took up to 6 s. The gateway's own core was full. It planned each pipeline, queued it for its keys, and made 15 calls, only to refuse them.
 Refusing whole pipelines before that (`conn/intake.go`) gave 98% in the next run, with 99% of the refusals within 42 ms.
+One later run of six fell back to 60%, untraced. By reading, the router's refusals counted as service, and a crowd that no longer grew started no overload. Both are mended, with one run since: 121%, and no `UNKNOWN`.
 
 A call without a body that waits in the router for the whole batch would have kept to one window. It was not built: it needs places that last until the batch ends, and a second phase in the executor.
 

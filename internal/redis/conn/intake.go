@@ -16,7 +16,7 @@ import (
 const (
 	// A gateway always takes fewPipelines at once, so no bulk load is refused here.
 	fewPipelines = 256
-	// An overload begins when more are under way than it serves in burstBacklog, and their number has grown in two intervals in a row.
+	// An overload begins when more are under way than it serves in burstBacklog, and the router refuses some or their number has grown in two intervals in a row.
 	// Callers that wait for their replies make no such growth. It then takes only what it serves in overloadBacklog.
 	burstBacklog, overloadBacklog = 800 * time.Millisecond, 400 * time.Millisecond
 	intakeInterval                = 100 * time.Millisecond
@@ -62,6 +62,12 @@ func (in *intake) end() {
 	in.ended.Add(1)
 }
 
+// endRefused is end for one that the router has refused. That is no service, and it shows an overload.
+func (in *intake) endRefused(now time.Duration) {
+	in.underWay.Add(-1)
+	in.refusedAt.Store(int64(now))
+}
+
 func (in *intake) review(now time.Duration, waits uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -76,8 +82,9 @@ func (in *intake) review(now time.Duration, waits uint64) {
 	}
 	in.reviewed, in.underWayBefore, in.endedBefore, in.waitsBefore = now, underWay, ended, waits
 
-	goesOn := in.most.Load() != 0 && now-time.Duration(in.refusedAt.Load()) < intakeMemory
-	begins := in.growths >= 2 && float64(underWay) > served*burstBacklog.Seconds()
+	refusing := now-time.Duration(in.refusedAt.Load()) < intakeMemory
+	goesOn := in.most.Load() != 0 && refusing
+	begins := (in.growths >= 2 || refusing) && float64(underWay) > served*burstBacklog.Seconds()
 	most := int64(0)
 	if goesOn || begins {
 		most = max(int64(served*overloadBacklog.Seconds()), fewPipelines)
@@ -101,6 +108,14 @@ func (p *pipeline) turnsAway(b *batch) bool {
 	}
 	p.host.Post(func() { p.finish(b, results) })
 	return true
+}
+
+// noteOverload is for a batch that has been refused for overload.
+func (p *pipeline) noteOverload() {
+	if p.takenIn {
+		p.takenIn = false
+		p.shared.intake.endRefused(p.now)
+	}
 }
 
 // leaveIntake is for whenever commands have been answered.

@@ -72,3 +72,20 @@ func TestAHiccupRefusesNoPipeline(t *testing.T) {
 		t.Errorf("%d were refused", refusals+m.refusals)
 	}
 }
+
+// All the callers came within one interval, so their number never grows. The router refuses each after a while, and it comes back.
+func TestRefusalsByTheRouterStartAnOverload(t *testing.T) {
+	m := &intakeModel{now: time.Minute}
+	m.run(time.Millisecond, func() int { return 9000 })
+	m.run(5*time.Second, func() int {
+		if m.underWay.Load() > 1000 {
+			for range 4 {
+				m.endRefused(m.now)
+			}
+		}
+		return 5
+	})
+	if n := m.underWay.Load(); n > 450 {
+		t.Errorf("%d are under way", n)
+	}
+}

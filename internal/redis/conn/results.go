@@ -66,6 +66,7 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 		p.haste.note(p, b, failed != nil)
 	}
 	if failed != nil && errors.Is(failure, router.ErrOverloaded) {
+		p.noteOverload()
 		p.refuseOverload(failed)
 	}
 	if p.hungUp || b.began < p.stoodStillAt {
