@@ -1,6 +1,6 @@
 # Pacing a wave's promotions
 
-**The pace here is superseded by `one-queue.md`.** The batches remain.
+**The pace here is superseded by `one-queue.md`.** The batches remain. After a silent loss, [leaders now promote unasked](stand-ins.md).
 
 ## Problem
 

@@ -58,6 +58,36 @@ Copies stay in Go's poller, and a writer that finds its socket full ends the tic
 
 ## The signal
 
+A process adds two waits that the kernel measures, and ticks for six times their sum, from 2 to 10 ms:
+
+- How long its thread waits for a processor each time that it is ready (`/proc/thread-self/schedstat`).
+- The median of how much later than at best its datagrams arrive, by the kernel's stamps.
+
+Neither counts a pause of the process or its own tick. The first signal, below, counted pauses, so on uneven hosts it started ticks on machines that were mostly idle.
+
+| `bench/mainjob`, seeds 1 to 3, eight cores each | Nodes that tick | Worst 10 s p99 of reads; of writes, ms | CPU, µs | Packets |
+|---|--:|--:|--:|--:|
+| `uneven-calm` | 0, 0, 7% | 54, 67, 40; 65, 89, 48 | 2,091 to 2,383 | 14.0 to 14.4 |
+| That with `--tick never` | | 84, 89, 39; 84, 121, 46 | 2,022 to 2,136 | 14.2 to 14.6 |
+| `uneven-busy` | 66, 47, 45% | 283, 223, 164; 324, 258, 213 | 1,129 to 1,145 | 9.4 to 10.8 |
+| That with `--tick never` | | 229, 127, 248; 274, 174, 299 | 1,130 to 1,160 | 10.8 to 10.9 |
+
+**On one busy box ticks gain nothing that shows,** and cost a quarter more bytes between zones: a carried poll that meets a pause asks every voter for its value. The tail was worse in two pairs of three, which is within the noise.
+A process that waits for a processor finds its input gathered anyway.
+
+**A wrong guess: that the wait for a processor would do by itself.** It was built first. On a real cell of 125 nodes and 256 gateways, packets were what was short. These are single runs, with 6 to 17% stolen:
+
+| Signal | Ticks | Packets | Reads' p50; p99, ms |
+|---|---|--:|--:|
+| Late frames | About 6 ms | 6.7 | 59; about 290 |
+| The wait for a processor | None on seven nodes of eight | 10.0 | 37; about 745, and 2.8% refused |
+| Both waits | 2 to 3 ms on six of eight | 6.55 | 49; 193, on the quietest hosts of the three |
+
+A carried read there takes four hops and their ticks, about 14 ms against 4.3 for a direct one. That is the largest gap left in that cell's median.
+Where UDP is blocked, only the wait for a processor counts. A delay that twelve datagrams in a row share for 250 ms is taken for the path's own, so that a slewed clock starts no ticks. That rule came after the runs above.
+
+### The first signal
+
 Each frame carries its sender's clock. The receiver takes how much later than at best it reads the frame, less what it chose to wait itself. Others were weighed and not built:
 
 - The kernel's count of waits for a processor sees neither the network nor stolen time.
