@@ -111,6 +111,8 @@ The counter bounds no fleet. Only crowded batches draw, a gateway has one draw i
 
 ## Takeover
 
+This is built, with [some changes](takeover.md).
+
 1. A call that its leader has kept for longer than the timer for second tries asks all five voters for their term, leader and end of log.
 2. If a leader or a running candidate answers, the call stays with it, or goes there. So **a wait for a lock, a mark or a follower never deposes anybody.**
 3. If three answer without one, the gateway sends the call to the first with the longest log, and urges it to end that term. The roll was its pre-vote.

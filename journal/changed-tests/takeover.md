@@ -5,3 +5,5 @@
 - `TestASlowMachineIsFoundSoonAfterASharedTrouble` stopped waiting when the machine had no leaders, and then required its verdict. A takeover can now come first. It waits for both, within the same 2 s.
 
 **Checked** by a model that did not write the change. The new test judges the calls themselves, in the same trouble, and by a shorter limit than the verdict had.
+
+Two plants moved. A gateway's suspicion timeout now decides verdicts only before format 8, so the plant that fixes it is caught by `TestUnderOverloadALatePing…`, and no longer by the storm `burst`. The plant of second tries that ignore queues also removes the new term for them.

@@ -10,7 +10,6 @@ const (
 	stayedStormy  = "a busy cell did not return to its calm traffic"
 	failedInStorm = "a request failed in a busy cell"
 	costMore      = "an operation cost more under overload"
-	falseDeaths   = "an overloaded cell took live machines for dead"
 )
 
 // stormMutants make lateness cause more work. None gives a wrong answer, and none shows on machines of infinite speed.
@@ -27,12 +26,10 @@ var stormMutants = []struct {
 	}},
 	{"second tries that take no notice of queues", "notice", stayedStormy, []edit{
 		{"base/stat/patience.go", "lateTrips = 4", "lateTrips = 0"},
+		{"core/router/delays.go", "queuesInCall = 4", "queuesInCall = 0"},
 	}},
 	{"resends by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/resend.go", ">= r.overdueAfter(cell) && cell.reactions.allows(vital)", ">= 25*time.Millisecond"},
-	}},
-	{"a gateway whose suspicion timeout ignores the load", "burst", falseDeaths, []edit{
-		{"core/router/delays.go", "return max(leastSuspicionTimeout, min(", "return leastSuspicionTimeout + 0*max(min("},
 	}},
 	{"a planner that orders all repairs at once", "two-losses", stayedStormy, []edit{
 		{"core/planner/queue.go", "t.class != rescue &&", "t.class != rescue && t.class != repair &&"},
