@@ -20,7 +20,7 @@ Figures are the worst 10 s p99 in ms, by seed. Other work landed between the tab
 |---|--:|--:|
 | Before | 131, 154 | 0 |
 | Takeover | 130, 75, 65, 58 | 280 |
-| That, with [second tries]() for followers, and no budget for rolls | 56, 61, 44, 41 | 410 |
+| That, with [second tries](second-tries.md) for followers, and no budget for rolls | 56, 61, 44, 41 | 410 |
 | That, and the timer allows for queues | 45, 56, 47, 42 | 270 |
 
 There were about 25 takeovers a second, for 450 writes.
