@@ -41,7 +41,7 @@ We blamed the extra packets, and then the standbys' promotions. Neither was the 
 | The window for pre-votes rests as long as its last ping took. After the freeze that was its most, a second, so shards stayed without leaders | No rest follows a ping that spans a silence |
 | A leader that had stepped down ignored its followers' questions, so they passed it requests. To mend this alone changed little | It tells them |
 
-All eight seeds then passed, with 3.3 to 3.9 s. **That margin is thin.** Elections among the woken machines still wait for suspicion timeouts that the wake has stretched.
+All eight seeds then passed, with 3.3 to 3.9 s. A few commits later one of them took 4.001 s. **That margin is thin.** Elections among the woken machines still wait for suspicion timeouts that the wake has stretched.
 
 ## Entries to all five
 

@@ -22,13 +22,20 @@ The planner keeps what needs a choice or its wider view: a machine that announce
 | That zone and pool on 21 real processes, once, on an overloaded box | No shard lost its majority, no error, and a stall of 274 ms |
 | The simulated storm `loss`, with the network three fifths busy, seeds 1 and 2. Writes' p99 | **95 and 100 ms, from 48 and 28** |
 
-So a cell that is short of network pays for the speed. That row had eight batches, at least 25 median round trips apart. There are now ten, 50 apart, which was not measured by itself.
+So a cell that is short of network pays for the speed. That row had eight batches, at least 25 median round trips apart. There are now ten, 50 apart. With that and the changes since, it is 81 and 68 ms.
 Such a cell then takes longer than 2 s for the shards that still have four voters.
 
 ## Leaders
 
 A cell moved five leaders a second, so 10,000 shards needed 16 minutes after a rolling restart. Repairs used up the same credit.
 Each machine now hands leads over at a rate that would rid it of them all in 20 s, beside any repairs.
+
+Six real nodes were restarted in turn under load, once with each size, on an overloaded box:
+
+| Shards | The team's three machines led |
+|---|---|
+| 4,000 | 2,211, 1,479 and 310 after the last restart. After 24 s they were within 16% of even |
+| 10,000 | 1,731, 2,945 and 5,146 after 36 s, when the run ended. Two had called themselves slow, so the planner distrusted them. Leads then moved at 240 a second |
 
 **A wrong guess: that the thresholds alone would bound the moves.** On a real cell of 125 nodes, a few busy shards called for 50 to 150 a second, and each goes to 256 gateways.
 So only a lopsided count, an unfit leader or one outside its team gets the quick pace. Moves for load are five a second again, and wait 15 s after any election, so that they undo no takeover.
