@@ -81,6 +81,25 @@ The trace showed a second cause. A train that waits for its turn holds locks, so
 I had expected the gradual rule to win. It failed because a pipeline in rounds meets the hot keys again and again, and each time waits for one of the remaining trains.
 **This is a guard, and no cure.** The first jam still costs a second or two. The cure is order without exclusive locks, as by the design's marks in the log, which would replace this rule.
 
+## Throughput
+
+`DEPTHS=4,16,64 bench/trains peak many hot` on a quiet machine of 32 cores, three runs in turn with a build that has only trains. 32 connections, in thousands a second. Times are the p99 in ms.
+
+| Gateways, depth | Trains | Rounds |
+|---|--:|--:|
+| 1, 4 | 11.8, 12.4, 13.5 (18 to 22) | 26.2, 26.4, 27.3 (10) |
+| 4, 4 | 6.6, 8.4, 8.6 (33 to 55) | 26.9, 27.9, 29.9 (10) |
+| 1, 16 | 21, 26, 30 (26 to 37) | **22, 23, 24 (46 to 49)** |
+| 4, 16 | 15, 18, 20 (49 to 82) | 16, 18, 19 (69 to 91) |
+| 1, 64 | 43, 65, 69 (41 to 82) | 61, 62, 66 (40 to 46) |
+| 4, 64 | 23, 32, 34 (117 to 217) | 30, 34, 35 (99 to 117) |
+| `MULTI`s on two hot keys, 64 gateways | 1.9, 2.1, 2.2 | 2.1, 2.3, 2.3 |
+
+Depth 16 got worse. The likely cause is that some such pipelines fit in four rounds, and each of those rounds then waits for the locks of the others' trains.
+So a pipeline of over eight requests is now a train whatever its shape, as it was in 0.9. That was not timed again, and neither were depths from 5 to 8, which mix the two ways.
+
+**What stands between deep pipelines and three times etcd** is the last rows: trains on a shared key take turns, so four gateways serve half of what one does. The marks in the log are not built.
+
 ## Checks
 
 `test/mutants/rounds_test.go` has the model's bugs that rounds can have, and those of counts: heard with the reply, from before a restart, of an earlier entry, and an expiry.

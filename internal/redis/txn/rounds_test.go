@@ -41,7 +41,7 @@ func shaped(shape string, keys []string) (requests []Request) {
 }
 
 func TestAShortPipelineTakesARoundForEachWriteAndEachRunOfReads(t *testing.T) {
-	for shape, rounds := range map[string]time.Duration{"rrrr": 1, "rrrw": 2, "wrrr": 2, "rwrr": 3, "ww": 2, "wwww": 4, "rwrw": 4, "rrrrrrwrrrrrr": 3} {
+	for shape, rounds := range map[string]time.Duration{"rrrr": 1, "rrrw": 2, "wrrr": 2, "rwrr": 3, "ww": 2, "wwww": 4, "rwrw": 4, "rrrrwrrr": 3} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 64)
 			w.inRounds(func(router.Call) bool { return false })
