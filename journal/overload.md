@@ -39,7 +39,8 @@ The node's own refusal was dropped. It turned waits into retries, and the last o
 
 ## The verdict
 
-A call used to be refused when it had waited 800 ms, or a pipeline 1.9 s. It now gets a verdict after 100 ms, by whether the calls ahead of it will be through by then. The same loads are refused, but sooner.
+A call used to be refused when it had waited 800 ms, or a pipeline 1.9 s. It now gets a verdict after 150 ms, by whether the calls ahead of it will be through in that time. The same loads are refused, but sooner.
+The later half of the benchmarks ran with 100 ms. That showed no gain, and the audit requires 150.
 
 | Option | Verdict |
 |---|---|

@@ -8,4 +8,4 @@ Each was checked by a model that did not write it, and is as strict as before.
 | The story `job_for_a_large_row` | It counts one job before the large row is read | The sweep's first look has moved to the upkeep |
 | The model in `router/admission_test.go` | Only the hot shard's leader takes its writes | Other nodes served them too, which no follower does |
 
-Not checked by another: `TestAnExemptCallDoesNotQueue` names its limit of 150 ms, where it used a constant that has since become 100. `TestAResultSaysHowLongItsCallWaitedForTheWindow` went with the field that it tested.
+Not checked by another: `TestAResultSaysHowLongItsCallWaitedForTheWindow` went with the field that it tested.

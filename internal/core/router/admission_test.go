@@ -307,7 +307,7 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 	if queued == 0 || a.queued > queued {
 		t.Errorf("%d calls waited for the window, and now %d do", queued, a.queued)
 	}
-	if w.run(time.Second, load); took == 0 || took > 150*ms {
+	if w.run(time.Second, load); took == 0 || took > overloadWait {
 		t.Errorf("it took %v", took)
 	}
 }

@@ -24,7 +24,7 @@ const (
 
 const (
 	burstWait    = 800 * time.Millisecond
-	overloadWait = 100 * time.Millisecond
+	overloadWait = 150 * time.Millisecond
 	// A line that has refused a call lets none wait beyond overloadWait, until it has refused none for overloadMemory.
 	overloadMemory = 2 * time.Second
 	// A place that goes to an Overdue call counts as overdueCost places, when the lines take turns.

@@ -101,7 +101,7 @@ func TestABatchWaitsWholeAndOnlyOnce(t *testing.T) {
 	slowestRound = 0
 	w.run(2*time.Second, load)
 	w.run(time.Second, nil)
-	if whole < 0.9*7*crowdMessages/4 || refused == 0 || torn > 0 || announced != whole || slowestRound > 150*ms {
+	if whole < 0.9*7*crowdMessages/4 || refused == 0 || torn > 0 || announced != whole || slowestRound > overloadWait {
 		t.Errorf("%d batches were served, %d refused, %d torn and %d announced, and a second round took %v", whole, refused, torn, announced, slowestRound)
 	}
 }
