@@ -35,6 +35,7 @@ The node's own refusal was dropped. It turned waits into retries, and the last o
 |---|---|
 | A count of answers that fades in 200 ms is that figure | With 20 gateways, answers come in one burst for each round trip, so the count was just the last window. The model's queue grew to 3.6 s. It now fades in a second |
 | A node's lines can go by the present rate | A node that stood still for a checkpoint had none, and a closed loop of 1,000 connections got 482 failures, most likely refusals. With a usual rate it got none |
+| A node's window may fall to eight | The audit's closed loop of 50 clients was refused on throttled nodes, whose trips are long whatever is sent. It now keeps twice its share of the cell's floor. The benchmarks are from before that |
 | A read that is given up frees its place | Its work is still in the queues, and the next read is about to be given up too. In the model the cell's queue grew to 10 s, and nothing was in time. It now keeps its place |
 
 ## The verdict

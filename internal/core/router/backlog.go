@@ -58,10 +58,12 @@ func (l *load) noteQueueing(p *peer, nodes int, queueing, now time.Duration) {
 		}
 		// Quick answers from memory hide how long the others queue.
 		span := backlogSpan.Seconds() * min(float64(backlogSpan)/float64(queueing), 1)
-		b.window = max(b.answered/backlogMemory.Seconds()*span, leastWindow)
+		// The cell's floor is for delays that no window mends. A node may lead twice its share of the shards.
+		share := min(2/float64(nodes), 1)
+		b.window = max(b.answered/backlogMemory.Seconds()*span, share*l.admission.floor, leastWindow)
 		b.adjusted, b.atNode, b.widening = now, true, false
-		// A node that has just stood still has answered nothing. It may also lead twice its share.
-		b.usualRate = max(b.answered/backlogMemory.Seconds(), 2*l.admission.usualRate/float64(nodes))
+		// A node that has just stood still has answered nothing.
+		b.usualRate = max(b.answered/backlogMemory.Seconds(), share*l.admission.usualRate)
 	case b.window == 0 || now-b.adjusted < longestRound:
 	case b.queued == 0:
 		b.window = 0

@@ -60,3 +60,20 @@ func TestAWriteIsNotSentAgainWithLessTimeThanItsRefusalTook(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestAFewCallersAreNotRefusedHoweverLateTheirNodeIs(t *testing.T) {
+	w := newCrowd(1, 10*crowdMessages)
+	w.run(5*time.Second, w.openLoop(1000, w.inCell(0)))
+	w.late = map[cluster.NodeID]time.Duration{1: 280 * ms}
+	w.hotService = time.Microsecond // so that no other node takes its writes
+	var next func(*Router)
+	next = func(r *Router) { w.submit(r, Call{Write: true, Patience: Impatient}, func() { next(r) }) }
+	w.run(ms, func(r *Router) {
+		for range 50 {
+			next(r)
+		}
+	})
+	if served, _, refused := summarize(t, w.run(10*time.Second, nil), nil); refused > 0 || served < 1000 {
+		t.Errorf("%d were served, and %d refused", served, refused)
+	}
+}
