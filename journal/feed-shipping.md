@@ -14,7 +14,7 @@ One process must put the changes of up to 200,000 shards into one order, with wh
 | How does a recovery show? | The shard's numbers leap | A message to the shipper, which could be lost |
 | What is the ordering made of? | A package with no clock, goroutine or file: `ops/feed/order`. The simulation and a test against a model drive it | |
 | A quiet cluster | A segment each second, even an empty one | One every few seconds, which showed a lag of three seconds, and made a spare wait longer |
-| Is the work divided? | No. One shipper carried 272,000 to 323,000 changes of 1 KiB a second into a directory, at about 12 µs each | Several shippers by range of hashes, which would have to agree on transactions |
+| Is the work divided? | No. One shipper carried 165,000, 265,000 and 367,000 changes of 1 KiB a second into a directory, counted from its start. So one run of three missed the aim | Several shippers by range of hashes, which would have to agree on transactions |
 
 ## Not measured
 
