@@ -42,6 +42,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Failing seeds that are not mended](untraced-seeds.md)
 - [A write that stays in doubt for a minute ends a worker](write-in-doubt-ends-a-worker.md)
 - [A write that was read just before its gateway's pause landed after it](write-read-just-before-a-pause.md)
+- [Input that came as a process stopped ticking was not reported](input-lost-as-ticks-end.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
 
 ## Terms of the guarantees

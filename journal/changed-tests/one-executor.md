@@ -11,7 +11,7 @@ See [the design](../one-executor.md), and [hidden tokens](../bugs/write-in-doubt
 | `TestAWriteInDoubtOutlastsALongStall` | An outage of 20 minutes | Two days more, so that it still outlasts the horizon |
 | The two plants in `TestStrayedScriptMutants` | Passed over a strayed script in `lane.fail` | Leave any script unanswered at the same two failures, in the one function that takes in results |
 | `TestOutgrownTokenMutant` | Removed the shard's guard | Also removes the gateway's new one, which drops the token of the last command that ran, and would hide the plant |
-| The plant "a seat that is never left" | Showed as a line that was left at the end | Shows sooner, as a command that is never answered. A second plant keeps the check at the end honest |
+| The plant "a seat that is never left" | Showed as a line that was left at the end | It could now show sooner, in another way, by luck. So it has a directed test, and a second plant keeps the check at the end honest |
 | `TestAPipelineOfBulkCommandsIsServedWhole`, `TestTermAPipelineOfBulkCommandsOutlastsItsClient` | Their shards were just slow | Their shards also say that they have worked for half of that time, as real ones do. The gateway no longer guesses that from the command |
 | `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` | An expected failure | `TestSlowScriptsInAPipelineAreNotTakenForStalls`, on such shards |
 

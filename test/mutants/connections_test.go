@@ -17,7 +17,6 @@ var connectionMutants = []struct {
 	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !o.mayRepeat(err)", "|| true"}},
 	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.mayWait = !o.write", "o.mayWait = true"}},
 	{"a line that outlasts its seats", "left after the end", edit{"redis/conn/waitingroom.go", "delete(w.lines, l.shard)", "_ = l"}},
-	{"a seat that is never left", "a command was never answered", edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"}},
 }
 
 func TestConnectionMutants(t *testing.T) {
@@ -71,6 +70,11 @@ func TestWorkerMutants(t *testing.T) {
 			catcher{"redis/conn", m.test, m.prints}.catch(t, m.edit)
 		})
 	}
+}
+
+func TestASeatThatIsNeverLeftMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"redis/conn", "^TestAFailedPingLetsTheNextSeatTry$", "was not called"}.catch(t, edit{"redis/conn/waitingroom.go", "s.line.trying--", "_ = s"})
 }
 
 func TestPausedGatewayMutant(t *testing.T) {

@@ -73,3 +73,16 @@ func TestAReadBehindAClosedClientsTransactionIsNotGivenUpWithIt(t *testing.T) {
 		w.finish()
 	})
 }
+
+func TestAFailedPingLetsTheNextSeatTry(t *testing.T) {
+	room := waitingRoom{lines: map[cluster.ShardID]*line{}}
+	first, second := room.enter(1, func() {}), room.enter(1, func() {})
+	room.leave(first, false)
+	if second.call.Load() != calledAfterFailure {
+		t.Error("the second seat was not called")
+	}
+	room.leave(second, false)
+	if len(room.lines) > 0 {
+		t.Error("the line is left")
+	}
+}
