@@ -80,7 +80,17 @@ Of 25,990 seeds from 31400000000, ten failed. None lost a write or gave a wrong 
 | 31400008688 | A shard was parked needlessly | Open. Six notices came at once, on links of 6 kB/s. Within 17 ms a voter with 120 s was replaced by a standby with 120 s, and then dropped, though three others had only 30 s. The planner probably knew only that one notice. The copy that was then needed did not end in time |
 | 31400010424 | A shard was parked needlessly | Open. Every machine had a notice, and disks were 77% full. The shard had lacked a voter for 37 s. Eight seconds before a deadline it dropped a voter with a week left, probably to make room for another shard, and its own next copy came too late |
 
-## Open since then
+## Sweeps since then
+
+They ran on the newest code while takeover, rounds, the one executor, stand-ins and the feed came in. No one commit played over 1,800, so none has passed 30,000.
+
+| Mode | Commits, with their fresh seeds | Seeds | Failed |
+|---|---|--:|--:|
+| Plain | `11eb13d1` 1,318, `d75e17b0` 959, `6b6795f6` 1,512, `e2bec0b2` 1,796, `bc6012a0` 1,380, `9eac9a09` 1,309, `b2c96bd9` 1,657, `cd691e60` 1,451, `e5c89455` 768, `a8a60b1d` 707, `1d92f624` 651, `32eba7e6` 736, `5f7414be` 597, `e7a76fb8` 804, `6f34addc` 779, `2262bb3c` 720, `0fdbec52` 465 | 17,609 | 2, below |
+| `-upgrade` | `e60f3f5b` 772, `df1c2a48` 691, `7a3a3cfa` 651, `1befb62e` 737, `9a2e2174` 370 | 3,221 | 5, all at the first, by a panic in the simulation itself |
+| `-feed` | `aeeacba0` 396, `9c9d7f31` 446, `2a3789ae` 285, `3adeebc9` 329, `2e9ee2be` 317 | 1,773 | 1, 2 and 2 at the first three, by [two checks that were wrong](../changed-tests/feed.md) |
+
+These two are open:
 
 | Seed | Commit | What failed | Cause |
 |---|---|---|---|

@@ -16,3 +16,5 @@ That is the price of holding no lock. `TestRoundsOnSlowShardsAreAnsweredBeforeTh
 
 Once takeover was built, the two new tests of collapse passed without their fixes. They now have 64 gateways at 3,000 requests a second, and that of transactions has slow disks in place of uneven hosts.
 On three seeds each has a p99 of 63 to 107 ms. Without its fix, five of those six runs have about 2 s and failures, and the tests' own seed is among them.
+
+It also checked three later changes, to tests that came with rounds. The test of short pipelines has twice the load and the same limit. That of a hot key has slow disks in place of uneven hosts, and a limit of 0.4 s for 1 s, so no test now plays a hot key's transactions on uneven hosts. One shape of 13 requests has eight, since longer ones are now trains.

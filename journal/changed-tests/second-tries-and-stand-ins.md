@@ -1,6 +1,6 @@
 # Tests changed with second tries, ticks and stand-ins
 
-A model that did not write them checked the first three. It refused a first form of the fourth, which had cut the clocks' drift from 500 parts in a million to 100. That is back at 500, and the code is mended.
+A model that did not write them checked all five. It refused a first form of the fourth, which had cut the clocks' drift from 500 parts in a million to 100. That is back at 500, and the code is mended.
 
 | Test | The change | Why |
 |---|---|---|
