@@ -86,3 +86,10 @@ That uncovered polls which sat out their last try for a dead voter while the oth
 But every gateway counts its start as a stall, so the switch had turned all second tries off. Done right, it gained little.
 The cause was healthy gateways' hedges and rolls into one box's long queue, which the median round trip does not show. With the upper quartile of queues in both timers, seeds 1 to 8 keep every limit.
 Simulated reads on uneven hosts pay for that: 27, 22, 28, 23 against 21, 22, 18, 22.
+
+## Two bugs from those last steps
+
+- With the gateway's verdict at 600 ms, the resend at 300 ms came first, and carried a request that had ended two leaders to a third. A call is no longer sent again while its node is quiet.
+- A gateway with two writes a second keeps the time of its first for a long while. One waited 58 ms for a roll, and then 19 for the leader. The grace is now bounded by round trips, but **the timer still starts from its first sample.**
+
+Seed 6 of `starved-boxes` has little margin. It failed again when the roll's timer took the longer of the round trip and the queues, in place of their sum.

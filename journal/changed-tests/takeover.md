@@ -7,3 +7,5 @@
 **Checked** by a model that did not write the change. The new test judges the calls themselves, in the same trouble, and by a shorter limit than the verdict had.
 
 Two plants moved. A gateway's suspicion timeout now decides verdicts only before format 8, so the plant that fixes it is caught by `TestUnderOverloadALatePing…`, and no longer by the storm `burst`. The plant of second tries that ignore queues also removes the new term for them.
+
+`TestAShardHealsWhileEachRowIsSoundSomewhere` required its one seed to meet a patch with holes, which depends on the order of the mends. The shard healed all the same. It now plays four seeds, requires each to heal, and one at least to meet such a patch.

@@ -179,7 +179,9 @@ func (r *Router) leaderWait(s *shard) time.Duration {
 
 // grace returns how long a leader has to answer the roll before the others are asked.
 func (l *load) grace() time.Duration {
-	return max(graceTrips*(l.delays.trip+l.delays.queueing), l.atLeader.Quick(), leastGrace)
+	// A gateway with few writes may know only its first, which was slow. Its round trips are fresher.
+	quickWrite := min(l.atLeader.Quick(), 2*graceTrips*l.delays.trip)
+	return max(graceTrips*(l.delays.trip+l.delays.queueing), quickWrite, leastGrace)
 }
 
 // leeway returns how much later than others a machine may answer through no fault of its own:

@@ -14,7 +14,18 @@ import (
 // Every replica loses over a third of its rows. No patch from one source alone need be enough.
 func TestAShardHealsWhileEachRowIsSoundSomewhere(t *testing.T) {
 	t.Parallel()
-	inFleet(t, 1, 7, 1, 1, func(w *world) {
+	holes := 0
+	for seed := range uint64(4) { // whether a patch has holes depends on the order of the mends
+		holes += healFromScatteredRows(t, seed+1)
+	}
+	if holes == 0 {
+		t.Error("the replicas were mended from 0 patches with holes")
+	}
+}
+
+// healFromScatteredRows returns how many patches had holes.
+func healFromScatteredRows(t *testing.T, seed uint64) (holes int) {
+	inFleet(t, seed, 7, 1, 1, func(w *world) {
 		w.setup.profile, w.setup.checkpointBytes, w.setup.copyTime = scripted, 256, w.setup.networkDelay*20
 		w.foundAndSettle()
 		w.startTraffic()
@@ -28,13 +39,15 @@ func TestAShardHealsWhileEachRowIsSoundSomewhere(t *testing.T) {
 			from := i * len(keys) / 8
 			m.image.badBlocks[0] = &badBlock{span, rows.Span{Lo: keys[from], Hi: keys[from+len(keys)*3/8]}, w.now}
 		}
-		if !w.await(healTime, w.noBadBlocks) || w.reached[patchLacking] == 0 {
+		if !w.await(healTime, w.noBadBlocks) {
 			t.Errorf("%d of five replicas were mended, from %d patches with holes", w.reached[badBlockMended], w.reached[patchLacking])
 		}
 		w.heal()
 		w.useEveryKey()
 		w.checkHistory()
+		holes = w.reached[patchLacking]
 	})
+	return holes
 }
 
 // Four replicas lose the same rows, so each must ask the fifth, which has not applied the writes to them.
