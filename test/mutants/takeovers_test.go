@@ -34,7 +34,7 @@ var takeoverMutants = []struct {
 	{"a write that is taken over forgets its first attempt", catcher{"core/router", "^TestAWriteThatWasTakenOverMayHaveApplied$", "not applied"},
 		edit{gatewaysTakeover, "\t\t\tc.abandon()\n", "c.detach()\n"}},
 	{"a leader that misses every roll", simulated("TestAWaitForFollowersDeposesNobody", "want none"),
-		edit{votersTakeover, "case s.Leads:\n", "case s.Leads && false:\n"}},
+		edit{votersTakeover, "case s.Leads:\n", "case s.Leads:\nreply.Status = wire.Declined\ncase false:\n"}},
 	{"an urge that ends any term", simulated("TestAllGatewaysTogetherCauseFewElections", "terms have passed"),
 		edit{votersTakeover, "if s.Term > term ||", "if term = max(term, s.Term) + 1; false ||"}},
 	{"a shard whose patience never grows", simulated("TestAShardThatOverloadsEveryLeaderDoesNotStorm", "takeovers in each second"),
