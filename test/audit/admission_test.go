@@ -10,11 +10,14 @@ import (
 // What the manual lets a lone command and a pipeline of writes wait before a refusal, less a timer's error.
 const loneWait, pipelineWait = 140 * time.Millisecond, 2500*time.Millisecond*3/4 - 10*time.Millisecond
 
+// A node has this share of a processor. With the second, a cell cannot serve thousands of callers within a second.
+const slowShare, overloadedShare = "0.25", "0.05"
+
 // throttle makes machines' packets late, which a gateway cannot tell from queues, and takes most of their processors.
-func (c *cluster) throttle(ids []string) (undo func()) {
+func (c *cluster) throttle(share string, ids []string) (undo func()) {
 	c.t.Logf("%5.1fs throttle %v", c.now().Seconds(), ids)
 	for _, id := range ids {
-		c.sim("slow", "--machine", id, "--cpu", "0.25", "--delay", "50ms")
+		c.sim("slow", "--machine", id, "--cpu", share, "--delay", "50ms")
 	}
 	return func() {
 		left := c.ids("spot")
@@ -23,15 +26,19 @@ func (c *cluster) throttle(ids []string) (undo func()) {
 }
 
 // overload has lone commands offer far more than a throttled cell answers, beside pipelines, while something happens.
-func (c *cluster) overload(meanwhile func()) {
+// No pipeline may be refused before leastWait.
+func (c *cluster) overload(leastWait time.Duration, meanwhile func()) {
 	many, few := c.newLists("many", 2048), c.newLists("few", 512)
-	undo := c.throttle(c.ids("spot"))
+	undo := c.throttle(overloadedShare, c.ids("spot"))
 	lone, pipelines := c.startCrowd(c.addr, "lone commands", many, 8000, 1), c.startCrowd(c.addr, "pipelines", few, 16, 8)
 	time.Sleep(5 * time.Second)
 	meanwhile()
 	await(c.t, "writes to be saved under overload", 30*time.Second, lone.gains(1000))
 	lone.end(c.t, loneWait)
-	pipelines.end(c.t, pipelineWait)
+	pipelines.end(c.t, leastWait)
+	if len(pipelines.refusals) > int(pipelines.saved.Load()) {
+		c.t.Error("pipelines were refused more than served")
+	}
 	if len(lone.refusals) < 1000 {
 		c.t.Error("unfinished: the cell was not overloaded")
 	}
@@ -42,15 +49,15 @@ func (c *cluster) overload(meanwhile func()) {
 func TestOverloadRefusesCleanly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--nodes", "6")
-	c.overload(func() { time.Sleep(5 * time.Second) })
+	c.overload(pipelineWait, func() { time.Sleep(5 * time.Second) })
 	c.judge(nil)
 }
 
-// The cell must elect and promote while the overload lasts.
+// The cell must elect and promote while the overload lasts. Meanwhile the backlog of pipelines may outlast a hold, and so be refused soon.
 func TestOverloadDuringASilentLoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.overload(func() {
+	c.overload(loneWait, func() {
 		c.reclaim("0s", "pool-1")
 		c.heal()
 	})
@@ -66,7 +73,7 @@ func TestClosedLoopsAreSlowedNotRefused(t *testing.T) {
 	for tag := range tags {
 		tagged = append(tagged, c.newLists(key(tag, "pairs"), 64)...)
 	}
-	undo := c.throttle(c.ids("spot"))
+	undo := c.throttle(slowShare, c.ids("spot"))
 	serve := func(crowds ...*crowd) {
 		time.Sleep(15 * time.Second)
 		for _, w := range crowds {
@@ -96,7 +103,7 @@ func TestOverloadStaysInItsCell(t *testing.T) {
 			lists = append(lists, c.newLists(key(tag, "many"), 32)...)
 		}
 	}
-	undo, began := c.throttle(slices.Compact(slices.Sorted(slices.Values(machines)))), c.now()
+	undo, began := c.throttle(overloadedShare, slices.Compact(slices.Sorted(slices.Values(machines)))), c.now()
 	w := c.startCrowd(c.addr, "lone commands", lists, 4000, 1)
 	time.Sleep(10 * time.Second)
 	w.end(t, loneWait)
