@@ -47,6 +47,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Parking in time](parking-in-time.md)
 - [Teams](teams.md)
 - [Anchors](anchors.md)
+- [Standbys without the planner, and leaders that even out](stand-ins.md)
 
 ## Failure and overload
 
@@ -61,6 +62,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Keeping a node within its memory](memory.md)
 - [A read that is alone on its connection waits](lone-reads-wait.md)
 - [Starved is not dead](starved-machines.md)
+- [Takeover: a waiting call replaces its leader](takeover.md)
+- [When to try again, and whom to send an entry](second-tries.md)
+- [Overload: where the queue was, and prompt refusals](overload.md)
+- [Retry storms](retry-storms.md)
 
 ## Time
 
@@ -87,6 +92,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Shorter turns for trains](trains-turns.md)
 - [A dead gateway's keys wait for any shard of its train that is away](a-dead-gateway-and-an-away-shard.md)
 - [Waiting through an outage is a setting](patience-is-a-setting.md)
+- [One queue and one executor for a connection](one-executor.md)
+- [Short pipelines run in rounds, with no lock](rounds.md)
+- [A transaction's hot key goes last](hot-key-goes-last.md)
+- [Bitmaps, HyperLogLogs and SORT](bitmaps-counts-and-sort.md)
 
 ## Storage
 
@@ -129,6 +138,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Takeover and ordered pipelines, designed together](takeover-and-order.md)
 - [Measuring what users send](what-users-send.md)
 - [Uneven hosts, as a setting](uneven-hosts.md)
+- [Where the time goes, in the full fleet and in one cell](where-the-time-goes.md)
+- [Work for each replica](many-replicas.md)
 
 ## Operating
 
@@ -155,6 +166,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Scheduled backups, and alerts for what has vanished](scheduled-backups.md)
 - [The S3 client against what Amazon and Google do](real-buckets.md)
 - [The feed's formats](feed-formats.md)
+- [Capturing changes in the shard](feed-capture.md)
+- [Shipping changes](feed-shipping.md)
+- [Restoring to a time](restore-until.md)
+- [The autoscaler](autoscaler.md)
 
 ## Testing
 
