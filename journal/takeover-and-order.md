@@ -1,6 +1,6 @@
 # Takeover and ordered pipelines, designed together
 
-This is a design. **None of it is built yet.** Figures are measured where a table says how, and the rest is argument. It is model-made.
+This is the design as it stood before any of it was built. [Takeover](takeover.md), [the executor](one-executor.md) and [rounds](rounds.md) say what was built, and what was dropped. Figures are measured where a table says how, and the rest is argument. It is model-made.
 
 ## The problem
 

@@ -134,16 +134,15 @@ def story():
         ec2.modify_instance_attribute(InstanceId=instance, DisableApiTermination={"Value": False})
         ec2.terminate_instances(InstanceIds=[instance])
 
-    def addresses():
+    def addresses(field="private_ip"):
         state = json.loads((root / "state").read_text())
-        return [i["attributes"]["private_ip"] for r in state["resources"] if r["type"] == "aws_network_interface" for i in r["instances"]]
+        return [i["attributes"][field] for r in state["resources"] if r["type"] == "aws_network_interface" for i in r["instances"]]
 
     before = addresses()
     end_seed(0)
     end_seed(5)
     # AWS detaches an ended machine's interface, so that Terraform can delete it. Moto does not.
-    [interface] = ec2.describe_network_interfaces(Filters=[{"Name": "private-ip-address", "Values": before[5:]}])["NetworkInterfaces"]
-    ec2.delete_network_interface(NetworkInterfaceId=interface["NetworkInterfaceId"])
+    ec2.delete_network_interface(NetworkInterfaceId=addresses("id")[5])
     for zone in range(3):
         groups.delete_auto_scaling_group(AutoScalingGroupName=f"spotkv-r7gd.large-{zone}", ForceDelete=True)
     # The backups go too. Their machine would be replaced for the changed seeds, which moto cannot do.
