@@ -34,3 +34,5 @@ This is a model-made reading of the diffs since `b36aecfd`, by a model that wrot
 | `ops/feed/feed_test.go` | The sample follows a format that no release has written. The checks are the same |
 
 Of the other changed tests, `poller/tick_test.go` was not read again. The scan found no other changed limit, timing, workload or seed of a fault test that these pages leave out.
+
+Since this reading, `TestCountsAndPatternsNeedRightsToTheirKeys` checks the right to the key of a `PFMERGE` without sources. The other looser tests stand as they are.
