@@ -90,3 +90,22 @@ The machines mostly wait, so what must change is how they coordinate. In order o
 3. **A gateway of the full fleet is short of processors:** 46% computing, and 57% in the queue, for 2,300 operations a second. The cell's have a sixteenth of that load each. Its router has not been profiled there.
 4. **Verdicts still churn:** 60,827 false ones, and 600,000 routes a second in the calm. In a cell, about 150 elections a second were 38 takeovers and 114 transfers.
 5. **Healing is far from its limit,** and no resource was used up: links were needed for 11% of the time. Standbys are rebuilt slowly on purpose, but why 3,624 shards stayed unhealthy was not traced. The status was late or wrong for 53 s, and one cell's planner did not answer at the end, so starved planners are the first suspect.
+
+## On one machine
+
+`bench/mainjob`, seeds 1 to 3, the first version and the new code in turn. Each cell has the writes' worst p99 in ms, and in brackets the share of the machine's time that its own host stole.
+
+| Row | The first version | The new code |
+|---|---|---|
+| `quiet-calm`, `a9230217` | 27 (2.4%), 15 (9.8%), 3.6 (0.1%) | 7.4 (0%), 7.6 (0.1%), 7.0 (0%) |
+| `quiet-calm`, `0688ea25`, on a starved host | 414 (26%), 78 (38%), 50 (39%) | 41 (24%), 65 (34%), 38 (20%) |
+| `quiet-notice` | 29 (2.6%), 54 (14%), 24 (0%) | 8.7 (0.1%), 17 (1.4%), 8.7 (0.1%) |
+| `quiet-silent` | 33 (2.5%), 74 (34%), 15 (0.1%) | 23 (9.5%), 15 (3.1%), 8.4 (0%) |
+| `uneven-calm`, `805b38cc` | 209 (20%), 164 (7.8%), 180 (4.2%) | 114 (12%), 99 (8.7%), 108 (5.1%) |
+| `uneven-notice`, beside it | 590, 410, 223 | 121, 89, 104 |
+| `uneven-silent` | Not safe, 238, 492 | 126, 80, 53 |
+| `uneven-busy` | Not safe, 934, 336 | 397, 260, 266 |
+
+The medians flatter the new code, since the first version met more stolen time. On a truly quiet host it is still twice as quick in the calm: it keeps no order, so its pipelines are one round.
+Every uneven run of the new code had over 3% stolen on top of its weather, which by the yardstick's own rule should be discarded. [Earlier runs](second-tries.md) on a quieter host had 48 to 121 ms.
+Why two runs of the first version were not safe is unknown, since their output was not kept.
