@@ -34,6 +34,8 @@ type room struct {
 	writeShare float64
 	// wideShare of the commands have several keys.
 	wideShare float64
+	// depth, unless it is zero, is the most commands in a pipeline. A quarter of the pipelines are short all the same.
+	depth int
 }
 
 // The first rooms rarely make a client wait for another, and the last always do.
@@ -51,13 +53,21 @@ var busyRooms = []room{
 	{clients: 12, keys: 4, writeShare: 0.3, wideShare: 0.1},
 }
 
+// The first of these rooms send no transaction, so that nothing divides their pipelines.
+var deepRooms = []room{
+	{clients: 6, keys: 5, beat: 60 * time.Millisecond, writeShare: 0.5, depth: 32},
+	{clients: 4, keys: 60, beat: 100 * time.Millisecond, writeShare: 0.3, depth: 200},
+	{clients: 3, keys: 12, beat: 80 * time.Millisecond, writeShare: 0.95, depth: 64},
+	{clients: 6, keys: 8, beat: 80 * time.Millisecond, writeShare: 0.3, wideShare: 0.04, depth: 48},
+}
+
 // roomKeys are the keys that a room uses for a while.
 type roomKeys struct {
 	prefix string
 	shared []access
 }
 
-// pipelines records short pipelines across tags.
+// pipelines records pipelines across tags.
 type pipelines struct {
 	addrs []string
 	// name is what its connections call themselves.
@@ -174,7 +184,11 @@ func (p *pipelines) send(c *conn, r room, keys *roomKeys, connection, neighbour 
 	}
 	pipeline := p.serial.Add(1)
 	var all [][]string
-	for range []int{1, 2, 2, 2, 3, 3, 3, 4, 4, 4, 4, 12}[random.IntN(12)] {
+	length := []int{1, 2, 2, 2, 3, 3, 3, 4, 4, 4, 4, 12}[random.IntN(12)]
+	if r.depth > 0 && random.IntN(4) > 0 {
+		length = 1 + random.IntN(r.depth)
+	}
+	for range length {
 		x := &command{connection: connection, pipeline: pipeline, gateway: c.RemoteAddr().String()}
 		width := 1
 		if random.Float64() < r.wideShare {
@@ -309,7 +323,7 @@ func (p *pipelines) judge(t *testing.T) findings {
 			}
 		}
 	}
-	t.Logf("short pipelines of %s: %d commands done, %d NOTAPPLIED, %d unknown: %v", p.name, counts[done], counts[notApplied], counts[unknown], problems)
+	t.Logf("pipelines of %s: %d commands done, %d NOTAPPLIED, %d unknown: %v", p.name, counts[done], counts[notApplied], counts[unknown], problems)
 	keys := slices.Collect(maps.Keys(written))
 	contents := map[string][]string{}
 	each(len(keys), func(i int) {

@@ -120,19 +120,30 @@ func (c *spread) gatewayAddrs() []string {
 // Short pipelines share a few keys through four gateways, while shards split, and nodes and gateways stall, die and are cut off.
 // SPOTKV_AUDIT_ROUNDS asks for more rounds of the faults, and adds busier clients.
 func TestShortPipelines(t *testing.T) {
-	const firstShards = 12
-	c := startSmallSpread(t, "--shards", fmt.Sprint(firstShards), "--split-mb", "1")
-	rounds, _ := strconv.Atoi(os.Getenv("SPOTKV_AUDIT_ROUNDS"))
 	rooms := usualRooms
-	if rounds > 1 {
+	if roundsOfFaults() > 1 {
 		rooms = slices.Concat(usualRooms, busyRooms)
 	}
+	pipelinesAmidFaults(t, rooms)
+}
+
+// The same with pipelines of up to 200 commands, on a few hot keys and on many.
+func TestDeepPipelines(t *testing.T) { pipelinesAmidFaults(t, deepRooms) }
+
+func roundsOfFaults() int {
+	rounds, _ := strconv.Atoi(os.Getenv("SPOTKV_AUDIT_ROUNDS"))
+	return max(rounds, 1)
+}
+
+func pipelinesAmidFaults(t *testing.T, rooms []room) {
+	const firstShards = 12
+	c := startSmallSpread(t, "--shards", fmt.Sprint(firstShards), "--split-mb", "1")
 	ordered := startPipelines(t, "impatient", c.gatewayAddrs(), rooms)
 	patient := startPipelines(t, "patient", c.gatewayAddrs(), usualRooms[1:2])
 	unordered := startPipelines(t, "impatient:unordered", c.gatewayAddrs(), usualRooms[:1])
 	grow := func() { once(c.addr, "SET", "growth:"+c.unique(), filler()[:16<<10]) }
 	stopGrowing := keepDoing(t, 40*time.Millisecond, grow)
-	for range max(rounds, 1) {
+	for range roundsOfFaults() {
 		faults := c.shortFaults()
 		random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 		for _, fault := range faults {
