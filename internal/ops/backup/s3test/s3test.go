@@ -45,7 +45,8 @@ func Start(t *testing.T) Server {
 	if err := os.Mkdir(filepath.Join(dir, Bucket), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	cmd := exec.Command("rclone", "serve", "s3", dir, "--addr", "127.0.0.1:0", "--auth-key", id+","+secret, "--config", "", "--dir-cache-time", "0s")
+	// Tests change files behind the server's back, so it may hardly cache them. With a time of zero, rclone spins on its own locks.
+	cmd := exec.Command("rclone", "serve", "s3", dir, "--addr", "127.0.0.1:0", "--auth-key", id+","+secret, "--config", "", "--dir-cache-time", "1ms")
 	log, err := cmd.StderrPipe()
 	if err == nil {
 		err = cmd.Start()
