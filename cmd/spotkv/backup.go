@@ -15,6 +15,7 @@ type backupCommand struct {
 	Resume         bool   `help:"Keep the shards that an unfinished or partial backup in that place has copied. The backup is then as old as that one."`
 	AcceptDataLoss bool   `help:"Give up the keys of the shards that 'recover' has recreated empty. Until that, or their restore, every backup is partial."`
 	Follow         bool   `help:"Keep running, and put every change in that place within seconds, beside a backup every 6h or as --every says."`
+	CutOver        bool   `help:"Stop the cluster's writes for good, ship its last changes, and end the feed in that place, so that a second region can take over."`
 	Unfollow       bool   `help:"Only have the cluster stop keeping changes for --follow, and give up those that are not shipped."`
 	copyFlags
 	transferFlags
@@ -69,6 +70,9 @@ func (c *backupCommand) lastSegment(ctx context.Context, storage backup.Storage,
 	}
 	err = backup.Patiently(ctx, o, func() error {
 		last, err := feed.Last(ctx, storage)
+		if err == nil && last.End {
+			return backup.ErrNotNow
+		}
 		if err == nil {
 			number = last.Number
 		}

@@ -17,8 +17,12 @@ import (
 	"github.com/spotkv/spotkv/internal/ops/feed/ship"
 )
 
-// baseInterval is that of --follow without --every.
-const baseInterval = 6 * time.Hour
+const (
+	// baseInterval is that of --follow without --every, and onlyAfterGaps that of --cut-over.
+	baseInterval, onlyAfterGaps = 6 * time.Hour, 100 * 365 * 24 * time.Hour
+	// mostCutOverLag is how far the feed may be behind when a cut-over stops the writes.
+	mostCutOverLag = 30 * time.Second
+)
 
 // following is a shipper, with the schedule of its bases.
 type following struct {
@@ -45,9 +49,22 @@ func (c *backupCommand) follow(ctx context.Context, storage backup.Storage, log 
 		return err
 	}
 	f := &following{backupCommand: c, storage: storage, stored: make(chan struct{}, 1), gapped: make(chan struct{}, 1)}
-	f.shipper = &ship.Shipper{Cluster: session, Store: backup.Hurried(storage), Passing: backup.IsPassing, Log: log, Stored: f.noteStored}
+	f.shipper = &ship.Shipper{
+		Cluster: session, Door: c.target(session), Store: backup.Hurried(storage), Passing: backup.IsPassing, Log: log, Stored: f.noteStored,
+	}
 	f.register(metrics)
+	if c.CutOver {
+		if err := f.retire(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.run(ctx, schedule); err != nil {
+		return err
+	}
+	return f.reportEnd(ctx)
+}
 
+func (f *following) run(ctx context.Context, schedule backup.Schedule) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var others sync.WaitGroup
 	defer others.Wait()
@@ -114,6 +131,9 @@ func (f *following) leaveNotes(ctx context.Context) {
 		case <-f.stored:
 		}
 		state := f.shipper.State()
+		if state.Last.End {
+			return
+		}
 		note := admin.Feed{Place: f.storage.String(), Through: state.Last.Through, Backlog: state.Backlog, Unhealed: f.needsBase(&state.Last)}
 		if base := f.base.Load(); base != nil {
 			note.Base = cluster.Millis(base.Started.UnixMilli())

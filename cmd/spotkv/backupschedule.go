@@ -19,6 +19,12 @@ type scheduleFlags struct {
 }
 
 func (c *backupCommand) checkSchedule() error {
+	if c.CutOver && (c.Unfollow || c.Every != 0 || c.Keep != 0) {
+		return errors.New("--cut-over goes without --unfollow, --every and --keep")
+	}
+	if c.CutOver {
+		c.Follow, c.Every = true, onlyAfterGaps
+	}
 	if c.Follow && c.Every == 0 {
 		c.Every = baseInterval
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"strings"
 	"time"
 
@@ -61,6 +62,8 @@ func (c *changesCommand) reader(ctx context.Context) (r *changes.Reader, err err
 		return nil, errors.New("--until is before --since")
 	case r.Gather < 0 || c.Patience < 0:
 		return nil, errors.New("--batch and --patience must not be negative")
+	case c.To != "" && path.Clean(c.To) == path.Clean(c.From):
+		return nil, errors.New("--to must not be the feed's own place")
 	case c.Exec != "":
 		r.Deliver = changes.ToCommand(c.Exec)
 	case c.To != "":

@@ -26,11 +26,11 @@ const (
 
 // followFlags are those of an import from a live server.
 type followFlags struct {
-	Follow             []string `sep:"none" placeholder:"redis://HOST:PORT" help:"Copy a live Redis or Valkey into an empty cluster, and keep up with it until it is cut over. Any one server will do. rediss:// is TLS, and USER@ names a user."`
+	Follow             []string `sep:"none" placeholder:"redis://HOST:PORT|PLACE" help:"Copy a live Redis or Valkey into an empty cluster, and keep up with it until it is cut over. Any one server will do. rediss:// is TLS, and USER@ names a user. Or do so with another cluster, from the directory or s3://BUCKET/PREFIX of its 'backup --follow'."`
 	Events             bool     `help:"Follow by keyspace events and DUMP, for a source that refuses PSYNC. This misses writes that have no event, and starts over after any break."`
 	CountedAsReplica   bool     `help:"Follow a source that has min-replicas-to-write, which counts the follower. Raise that by one while it follows."`
 	Compare            bool     `xor:"step" help:"Beside a running follower: compare every key of both sides."`
-	CutOver            bool     `xor:"step" help:"Beside a running follower: stop the source's writes, compare every key, and open the cluster."`
+	CutOver            bool     `xor:"step" help:"Beside a running follower: stop the source's writes, compare every key, and open the cluster. With a PLACE: apply its feed to the end, and open the cluster."`
 	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only compare every key and open the cluster."`
 	Retired            []string `placeholder:"HOST:PORT" help:"With --cut-over: your word that these servers of the source will take no more writes, though they do not answer, or would forget the fence at a restart."`
 	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`
@@ -79,7 +79,11 @@ func (c *importCommand) runLive(ctx context.Context) error {
 	if err := c.checkLive(); err != nil {
 		return err
 	}
-	from, err := c.source()
+	var from follow.Source
+	var err error
+	if !c.followsPlace() {
+		from, err = c.source()
+	}
 	if err != nil {
 		return err
 	}
@@ -94,12 +98,14 @@ func (c *importCommand) runLive(ctx context.Context) error {
 	if session.Format() < cluster.Format8 && !c.Abandon && !c.Compare {
 		return errors.New("the cluster still has nodes of release 0.9: finish its upgrade first, or use the program of 0.9")
 	}
-	to := &follow.Target{Cluster: session, Parallel: given(c.Parallel, followParallel), Patience: c.Patience, Tell: func(news string) { fmt.Fprintln(os.Stderr, news) }}
+	to := c.target(session)
 	switch {
 	case c.Abandon:
 		if err = follow.Abandon(ctx, to); err == nil {
 			fmt.Println("The follow is abandoned, and the cluster takes writes. It keeps its keys, which may lack any of the source's writes.")
 		}
+	case c.followsPlace():
+		err = c.runRegion(ctx, to)
 	case c.Compare:
 		var v follow.Verdict
 		if v, err = follow.Compare(ctx, from, to); err == nil {
@@ -111,6 +117,11 @@ func (c *importCommand) runLive(ctx context.Context) error {
 		err = keepUp(ctx, &follow.Follower{From: from, To: to, Events: c.Events, Afresh: c.Afresh, Counted: c.CountedAsReplica})
 	}
 	return err
+}
+
+func (f *transferFlags) target(session follow.Cluster) *follow.Target {
+	tell := func(news string) { fmt.Fprintln(os.Stderr, news) }
+	return &follow.Target{Cluster: session, Parallel: given(f.Parallel, followParallel), Patience: f.Patience, Tell: tell}
 }
 
 func printVerdict(v follow.Verdict) {

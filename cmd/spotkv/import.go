@@ -22,12 +22,13 @@ type importCommand struct {
 	CountExpired    bool     `help:"Let keys that have expired since count toward --keys, though they could hide as many missing ones."`
 	Partial         bool     `help:"Import files that may lack keys, such as those of only some shards of a cluster."`
 	followFlags
+	regionFlags
 	loadFlags
 	transferFlags `kong:"set='parallel=64',set='parallel_help=Requests to have under way at once.',set='patience_help=one shard or a live source'"`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
-	if err := errors.Join(c.loadFlags.check(), c.transferFlags.check()); err != nil {
+	if err := errors.Join(c.loadFlags.check(), c.transferFlags.check(), c.checkRegion()); err != nil {
 		return err
 	}
 	if len(c.Follow)+len(c.Retired) > 0 || c.Events || c.CountedAsReplica || c.Compare || c.CutOver || c.WritesStopped || c.Abandon {

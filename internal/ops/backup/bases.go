@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -69,6 +73,30 @@ func EachEntry(ctx context.Context, from Storage, m *Manifest, start int, o Opti
 		}
 	}
 	return nil
+}
+
+// EachShard gives all of a whole backup to load, several shards at once. Load calls read once, with what is to visit the shard's entries.
+func EachShard(ctx context.Context, from Storage, m *Manifest, o Options, load func(ctx context.Context, read func(visit func(command.Entry) error) error) error) error {
+	return m.eachPart(ctx, "loaded", &o, func(ctx context.Context, p *part, _ cluster.HashRange) error {
+		return load(ctx, func(visit func(command.Entry) error) error { return o.read(ctx, from, p, visit) })
+	})
+}
+
+// CopyTo keeps a manifest in a directory without the backup's files, for ReadManifest.
+func (m *Manifest) CopyTo(ctx context.Context, dir Dir, o Options) error {
+	return m.write(ctx, dir, manifestName, &o)
+}
+
+// ForgetCopy undoes CopyTo, if that was done.
+func ForgetCopy(ctx context.Context, dir Dir) error { return dir.Delete(ctx, manifestName) }
+
+// FolderName returns the name by which Storage.Folder finds one of a series' backups again.
+func FolderName(folder Storage) string { return path.Base(filepath.ToSlash(folder.String())) }
+
+// MayOverlapAfter reports whether a base may have changes that come after some segment.
+// A transaction that the base has may take a while to commit in every shard.
+func (m *Manifest) MayOverlapAfter(h *feed.Header) bool {
+	return int64(h.Through) <= m.Finished.Add(time.Hour).UnixMilli()
 }
 
 // Has reports whether a whole backup has what a change did to the keys of a hash.

@@ -39,6 +39,9 @@ const (
 // ErrDamaged means that a file of a backup is missing or is not as it was written.
 var ErrDamaged = errors.New("the backup is damaged")
 
+// ErrNoBackup means that a place has no manifest.
+var ErrNoBackup = errors.New("there is no backup there, or it never finished")
+
 // ErrPartial means that a backup lacks some shards.
 var ErrPartial = errors.New("the backup is partial")
 
@@ -232,7 +235,7 @@ func ReadAnyManifest(ctx context.Context, from Storage, o Options) (*Manifest, e
 		m, err = o.readManifest(ctx, from, progressName)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no %s: there is no backup there, or it never finished", from, manifestName)
+		return nil, fmt.Errorf("%s has no %s: %w", from, manifestName, ErrNoBackup)
 	}
 	return m, err
 }

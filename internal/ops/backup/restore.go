@@ -141,26 +141,24 @@ func (m *Manifest) Restore(ctx context.Context, from Storage, to Cluster, existi
 		if err == nil {
 			err = r.writeKeys(ctx, func() error { return over("restored", keysPass, o) })
 		}
-		if err == nil {
-			err = r.setEvents(ctx, m)
+		if err == nil && r.existing == Refuse {
+			err = r.do(ctx, m.SetEvents)
 		}
 		return r.finish(ctx, "restore", err)
 	})
 	return r.tally, err
 }
 
-// setEvents gives a new cluster the backup's notify-keyspace-events, unless it has been given its own.
-func (r *restore) setEvents(ctx context.Context, m *Manifest) error {
+// SetEvents gives a new cluster the backup's notify-keyspace-events, unless it has been given its own.
+func (m *Manifest) SetEvents(k command.Keyspace) error {
 	first := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.saved() })
-	if first < 0 || m.Shards[first].Events == 0 || r.existing != Refuse {
+	if first < 0 || m.Shards[first].Events == 0 {
 		return nil
 	}
-	return r.do(ctx, func(k command.Keyspace) error {
-		if own, err := k.EventKinds(); err != nil || own != 0 {
-			return err
-		}
-		return k.SetEventKinds(m.Shards[first].Events)
-	})
+	if own, err := k.EventKinds(); err != nil || own != 0 {
+		return err
+	}
+	return k.SetEventKinds(m.Shards[first].Events)
 }
 
 type restore struct {

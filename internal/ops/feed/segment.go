@@ -46,6 +46,8 @@ type Header struct {
 	GapIn uint64
 	// End means that the cluster was cut over, so that no segment follows.
 	End bool `cbor:",omitempty"`
+	// Forced means that the second region has written that end, so that the cluster may have later writes.
+	Forced bool `cbor:",omitempty"`
 }
 
 // Cursor is how far a shard's changes are in the feed: all up to a Number, and some parts of transactions Ahead of that.

@@ -274,18 +274,23 @@ func unfinished(err error) error {
 	return fmt.Errorf("%w\nSome shards may be shut: run this again, or with --abandon", err)
 }
 
-// open ends a follow. The home is the last to open, so it shows an end that was cut short.
+// open ends a follow.
 func (t *Target) open(ctx context.Context, last ingest.Pact) error {
-	for open := (ingest.Pact{Job: last.Job}); ; {
+	return t.enterHomeLast(ctx, ingest.Pact{Job: last.Job})
+}
+
+// enterHomeLast brings every shard to a pact. The home is the last, so it shows whether that was cut short.
+func (t *Target) enterHomeLast(ctx context.Context, pact ingest.Pact) error {
+	for {
 		first := t.Map().At(0).HashRange
 		err := t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) (err error) {
 			if shard.First > 0 {
-				_, err = t.ask(ctx, shard, true, open.Enter())
+				_, err = t.ask(ctx, shard, true, pact.Enter())
 			}
 			return err
 		})
 		if err == nil {
-			_, err = t.ask(ctx, first, true, open.Enter())
+			_, err = t.ask(ctx, first, true, pact.Enter())
 		}
 		if err == nil {
 			return nil

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -66,7 +67,7 @@ func (l *listener) copy(ctx context.Context, master *conn, events *subscription,
 	if err != nil {
 		return err
 	}
-	err = l.sink.replace(ctx, slots, func() error {
+	err = l.sink.replace(ctx, ingest.Wiped{DB: command.Databases, Slots: slots}, func() error {
 		return master.scan(func(keys []key) error {
 			keys = slices.DeleteFunc(keys, func(k key) bool { return !admit(k) })
 			return load(append(keys, events.take(maxChangedBytes/8)...))

@@ -34,6 +34,8 @@ type plan struct {
 	Job    uint64
 	Events bool
 	Parts  []Part
+	// Feed stands in place of the parts if the source is another cluster's feed.
+	Feed *feedPlan `cbor:",omitempty"`
 }
 
 // Part is one master's share of a source, whichever server is that master.
@@ -147,6 +149,9 @@ func (f *Follower) begin(ctx context.Context) ([]uint64, error) {
 	if pact.Job == 0 { // even if a recovery has shut the home
 		pact.Stage = ingest.Open
 	}
+	if pact.Stage == ingest.Retired || (p.Feed != nil && pact.Stage != ingest.Open) {
+		return nil, errors.New("the cluster follows another cluster, or has been cut over to one: name an empty cluster")
+	}
 	if pact.Stage == ingest.Open || f.Afresh || p.Events != f.Events || len(p.Parts) == 0 {
 		if p.Parts, err = f.From.parts(ctx); err != nil {
 			return nil, err
@@ -165,7 +170,7 @@ func (f *Follower) take(ctx context.Context, last ingest.Pact, parts []Part) ([]
 		return nil, err
 	}
 	f.mu.Lock()
-	f.runner, f.plan, f.lags = pact.Runner, plan{pact.Job, f.Events, parts}, make([]lag, len(parts))
+	f.runner, f.plan, f.lags = pact.Runner, plan{Job: pact.Job, Events: f.Events, Parts: parts}, make([]lag, len(parts))
 	f.mu.Unlock()
 	return positions, f.save(ctx)
 }
@@ -178,8 +183,10 @@ func numberAfter(last uint64) uint64 {
 // A part of which some shard knows nothing is no longer Copied.
 func (t *Target) shut(ctx context.Context, last ingest.Pact, parts []Part) (ingest.Pact, []uint64, error) {
 	pact := ingest.Pact{Job: last.Job, Runner: numberAfter(last.Runner), Stage: ingest.Following}
-	if last.Stage == ingest.Open {
+	if last.Stage == ingest.Open || last.Stage == ingest.Retired {
 		pact.Job = pact.Runner
+	}
+	if last.Stage == ingest.Open {
 		if keys, err := t.keyspace(ctx, 0).Count(); err != nil {
 			return pact, nil, err
 		} else if keys > 0 {
@@ -217,7 +224,7 @@ func (f *Follower) save(ctx context.Context) error {
 	f.mu.Lock()
 	encoded := codec.Marshal(&f.plan)
 	f.mu.Unlock()
-	_, err := f.To.ask(ctx, home, true, ingest.Author{Runner: f.runner}.SavePlan(encoded))
+	_, err := f.To.ask(ctx, home, true, ingest.Author{Runner: f.runner}.SavePlan(0, encoded))
 	return err
 }
 

@@ -331,13 +331,13 @@ func TestOldKeysStayUntilANewCopyIsWhole(t *testing.T) {
 		return r.flush(t.Context())
 	}
 
-	err := r.replace(t.Context(), r.slots, func() error { return errors.Join(load("changed", "passing"), errLink) })
+	err := r.replace(t.Context(), ingest.Wiped{DB: command.Databases, Slots: r.slots}, func() error { return errors.Join(load("changed", "passing"), errLink) })
 	wantError(t, err, errLink.Error())
 	b.want("get changed", "$3 new")
 	b.want("get kept", "$3 old")
 	b.want("llen list", ":1")
 
-	must(t, r.replace(t.Context(), r.slots, func() error {
+	must(t, r.replace(t.Context(), ingest.Wiped{DB: command.Databases, Slots: r.slots}, func() error {
 		must(t, load("kept"))
 		b.shards.Split(cluster.Hash([]byte("kept")))
 		return load("changed")

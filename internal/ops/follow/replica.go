@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -131,7 +133,7 @@ func (r *replica) copyAnew(ctx context.Context, master *conn, history string, of
 		r.sink = s
 		err = r.feed(func(ctx context.Context) (Checkpoint, uint64, error) {
 			defer file.discard()
-			err := s.replace(ctx, slotSet(r.part().Slots), func() error {
+			err := s.replace(ctx, ingest.Wiped{DB: command.Databases, Slots: slotSet(r.part().Slots)}, func() error {
 				return s.loadSnapshot(ctx, io.NewSectionReader(file, 0, size), size, r.admit())
 			})
 			return Checkpoint{Offset: offset, Position: s.position}, 0, err

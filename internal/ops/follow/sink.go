@@ -129,9 +129,9 @@ func (s *sink) wipeShard(ctx context.Context, shard cluster.HashRange, keys inge
 	}
 }
 
-// replace has load write a whole copy of some slots over their keys, and only then deletes the keys that the copy lacks.
+// replace has load write a whole copy over some keys, and only then deletes the keys that the copy lacks.
 // So a copy that never ends takes no key away.
-func (s *sink) replace(ctx context.Context, slots *ingest.SlotSet, load func() error) error {
+func (s *sink) replace(ctx context.Context, keys ingest.Wiped, load func() error) error {
 	s.position++
 	before, err := s.stampShards(ctx)
 	if err != nil {
@@ -145,7 +145,7 @@ func (s *sink) replace(ctx context.Context, slots *ingest.SlotSet, load func() e
 	}
 	s.position++
 	return s.to.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		return s.wipeShard(ctx, shard, ingest.Wiped{DB: command.Databases, Slots: slots, UpTo: before.at(shard.First)})
+		return s.wipeShard(ctx, shard, ingest.Wiped{DB: keys.DB, Slots: keys.Slots, UpTo: before.at(shard.First)})
 	})
 }
 

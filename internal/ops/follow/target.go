@@ -91,6 +91,13 @@ func (t *Target) keyspace(ctx context.Context, db command.DB) command.Keyspace {
 	}}
 }
 
+// writableKeyspace is for the hidden writes that a shut shard takes.
+func (t *Target) writableKeyspace(ctx context.Context) command.Keyspace {
+	return command.Keyspace{Map: t.Map, Ask: func(to cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+		return t.ask(ctx, to, write, args)
+	}}
+}
+
 // eachShard does something for shards that tile the hashes.
 func (t *Target) eachShard(ctx context.Context, do func(context.Context, cluster.HashRange) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -149,6 +156,17 @@ func (t *Target) pacts(ctx context.Context) (all []ingest.Pact, err error) {
 	return all, err
 }
 
+// highestPosition returns the last that any shard has of a part.
+func (t *Target) highestPosition(ctx context.Context, part int) (highest uint64, err error) {
+	pacts, err := t.pacts(ctx)
+	for _, pact := range pacts {
+		if part < len(pact.Positions) {
+			highest = max(highest, pact.Positions[part])
+		}
+	}
+	return highest, err
+}
+
 // recoveries returns the set of the shards' last recoveries, which no split changes.
 func (t *Target) recoveries(ctx context.Context) (all []int64, err error) {
 	var mu sync.Mutex
@@ -170,9 +188,7 @@ func (t *Target) noteRefilled(ctx context.Context, recoveries []int64) error {
 	if len(recoveries) == 0 {
 		return nil
 	}
-	k := command.Keyspace{Ask: func(to cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
-		return t.ask(ctx, to, write, args)
-	}}
+	k := t.writableKeyspace(ctx)
 	return t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
 		v, err := t.ask(ctx, shard, false, ingest.RecoveryArgs())
 		if err != nil || !slices.Contains(recoveries, v.Int) {

@@ -39,7 +39,7 @@ func TestOnlyACommitAppliesRowsAndOnlyAnOperatorFollows(t *testing.T) {
 	model, _ := s.Rows.Get(command.KeyRow(0, []byte("model")))
 	s.expect("-ERR", "_apply", string(stagedPut(command.KeyRow(0, []byte("k")), model.Value)))
 	s.expect("0", "exists", "k")
-	for _, args := range []command.Args{ingest.Author{}.SavePlan(nil), ingest.Author{}.Apply(nil), ingest.Author{}.Stamp(1), ingest.Author{}.Wipe(1, ingest.Wiped{Slots: new(ingest.SlotSet)}, nil)} {
+	for _, args := range []command.Args{ingest.Author{}.SavePlan(0, nil), ingest.Author{}.Apply(nil), ingest.Author{}.Stamp(1), ingest.Author{}.Wipe(1, ingest.Wiped{Slots: new(ingest.SlotSet)}, nil)} {
 		if reply := s.Evaluate(s.now, true, command.Body(args)); !strings.Contains(string(reply), "only an operator") {
 			t.Errorf("%s got %q", args[0], reply)
 		}

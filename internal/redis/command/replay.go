@@ -5,7 +5,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
@@ -42,32 +41,7 @@ func (r *Replay) do(run func(*Request) error) (err error) {
 
 // Add replaces what has an entry's name. A key's entries must come in order.
 func (r *Replay) Add(e *Entry) error {
-	if !e.IsKey() {
-		return r.changeHidden(e.Kind, e.Name, &keyspace.Record{Kind: keyspace.StringKind, Expiry: e.Expiry, Payload: e.Values[0]})
-	}
-	return r.do(func(x *Request) error {
-		restorer := NewRestorer(x, RestoreRules{Overwrite: true})
-		return restorer.Apply(e)
-	})
-}
-
-// changeHidden stores a token or a script, or with nil removes it.
-func (r *Replay) changeHidden(kind EntryKind, name []byte, record *keyspace.Record) error {
-	h := keyspace.Head{Hash: cluster.Hash(name), Class: keyspace.ScriptRows, Name: name}
-	if kind == TokenEntry && len(name) <= hashLen {
-		return ErrMalformed
-	} else if kind == TokenEntry {
-		h = tokenHead(name[hashLen:], (&Entry{Kind: kind, Name: name}).Hash())
-	}
-	return r.do(func(x *Request) error {
-		if record == nil {
-			x.RemoveHead(&h)
-		} else {
-			h.Record = *record
-			x.PutHead(&h)
-		}
-		return nil
-	})
+	return r.do(func(x *Request) error { return ApplyEntry(x, e) })
 }
 
 // Run runs a command that is no script, and returns its reply, which is valid until the next use of the Replay.
@@ -91,76 +65,14 @@ func (r *Replay) Apply(record *change.Record) error {
 }
 
 func (r *Replay) apply(record *change.Record) error {
-	switch kind := EntryKind(record.Type); {
-	case record.Kind == change.Lost:
-		return fmt.Errorf("it is missing: %s", record.Body)
-	case record.Kind == change.Entire:
-		e, err := DecodeEntry(record.Body)
-		if err != nil {
-			return err
-		}
-		return r.Add(&e)
-	case kind == TokenEntry || kind == ScriptEntry:
-		return r.changeHidden(kind, record.Key, nil)
-	}
-	return r.applyToKey(record)
-}
-
-func (r *Replay) applyToKey(record *change.Record) error {
-	if record.DB >= Databases || (record.Kind == change.Renamed && (len(record.Body) == 0 || record.Body[0] >= Databases)) {
-		return ErrMalformed
-	}
-	var edits []Args
-	err := r.do(func(x *Request) error {
-		h, err := x.LoadIn(keyspace.DB(record.DB), record.Key)
-		switch {
-		case err != nil:
-		case record.Kind == change.Renamed:
-			err = moveHere(x, keyspace.DB(record.Body[0]), record.Body[1:], &h)
-		case record.Kind == change.Edited && !h.Exists():
-			err = errNoKey
-		case record.Kind == change.Edited:
-			edits, err = EditsOf(record)
-			edits = append(edits, expiryArgs(record))
-		case h.Exists():
-			x.Remove(&h)
-		}
-		return err
-	})
-	for i := 0; i < len(edits) && err == nil; i++ {
-		_, err = r.Run(DB(record.DB), edits[i])
-	}
-	return err
-}
-
-func moveHere(x *Request, db keyspace.DB, key []byte, to *keyspace.Head) error {
-	from, err := x.LoadIn(db, key)
-	if err == nil && (!from.Exists() || from.Hash != to.Hash) {
-		err = errNoKey
-	}
+	commands, err := CommandsAfter(record)
 	if err == nil {
-		x.Transfer(&from, to)
+		err = r.do(func(x *Request) error { return ApplyRecord(x, record) })
+	}
+	for i := 0; i < len(commands) && err == nil; i++ {
+		_, err = r.Run(DB(record.DB), commands[i])
 	}
 	return err
-}
-
-func expiryArgs(r *change.Record) Args {
-	if r.Expiry == 0 {
-		return Args{[]byte("persist"), r.Key}
-	}
-	return Args{[]byte("pexpireat"), r.Key, keyspace.Number(r.Expiry)}
-}
-
-// EditsOf returns the commands in an Edited record.
-func EditsOf(r *change.Record) (commands []Args, err error) {
-	for in := codec.NewReader(r.Body); in.More(); {
-		args, err := ReadArgs(&in, nil)
-		if err != nil {
-			return nil, err
-		}
-		commands = append(commands, args)
-	}
-	return commands, nil
 }
 
 // Export gives all that it holds, in the order of a backup. Emit must not keep the entry.

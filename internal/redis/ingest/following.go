@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/eval"
@@ -38,10 +39,12 @@ var planName, cutOverName = []byte{keyspace.OfFollow, 1}, []byte{keyspace.OfFoll
 type Stage uint8
 
 // The stages. An Ending shard refuses its follower, and is still shut.
+// A Retired one is shut since its cluster has been cut over to another. It may begin a follow, which replaces its keys.
 const (
 	Open Stage = iota
 	Following
 	Ending
+	Retired
 )
 
 // Pact is a shard's record of its latest follow.
@@ -90,8 +93,10 @@ func (a Author) args(name string, position uint64, rest ...[]byte) command.Args 
 	return append(command.Args{[]byte(name), codec.AppendUints(nil, a.Runner, a.Part, position)}, rest...)
 }
 
-// SavePlan is a write that stores the follower's own notes.
-func (a Author) SavePlan(plan []byte) command.Args { return a.args("_plan", 0, plan) }
+// SavePlan is a write that stores the follower's own notes. With a position other than zero, it cannot land after a later one.
+func (a Author) SavePlan(position uint64, plan []byte) command.Args {
+	return a.args("_plan", position, plan)
+}
 
 // Apply is a write that makes those of some changes which the shard lacks, or fails and makes none.
 // The shard must have all the part's earlier ones.
@@ -108,9 +113,12 @@ func (a Author) Apply(changes []Change) command.Args {
 // No change with a lower position lands after it.
 func (a Author) Stamp(position uint64) command.Args { return a.args("_stamp", position) }
 
+// Everything is the Wiped.DB of all databases, and also of the clients' tokens and the loaded scripts.
+const Everything = command.Databases + 1
+
 // Wiped says which keys a wipe deletes.
 type Wiped struct {
-	// DB is one database, or Databases for all.
+	// DB is one database, Databases for all, or Everything.
 	DB    command.DB
 	Slots *SlotSet
 	// UpTo, unless it is zero, spares the keys with a higher stamp.
@@ -144,7 +152,19 @@ type Change struct {
 	// Weight counts toward RestoreWeight.
 	Weight int
 
-	encoded []byte // a database and a command, or Databases, an entry and any tokens
+	encoded []byte // a database and a command; or ofEntry, an entry and any tokens; or ofRecord and a record of the feed
+}
+
+// These stand in a Change in place of a database.
+const ofEntry, ofRecord = command.Databases, command.Databases + 1
+
+// ChangeOfRecord returns the change that command.ApplyRecord makes.
+func ChangeOfRecord(r change.Record) Change {
+	if r.Kind == change.Edited {
+		r.Body = nil // the edits follow as changes of their own
+	}
+	encoded := command.Append([]byte{ofRecord}, change.AppendRecord(nil, &r))
+	return Change{Hash: r.Hash, Weight: len(encoded) + command.MemberWeight, encoded: encoded}
 }
 
 // ChangeBy returns the change that runs a command on the tag of a key.
@@ -158,7 +178,7 @@ func ChangeBy(db command.DB, key []byte, args command.Args) Change {
 func ChangesOf(e *command.Entry, tokens ...[]byte) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		e.Pieces(func(piece command.Entry) bool {
-			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: command.Append([]byte{command.Databases}, append(command.Args{piece.Append(nil)}, tokens...)...)})
+			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: command.Append([]byte{ofEntry}, append(command.Args{piece.Append(nil)}, tokens...)...)})
 		})
 	}
 }
@@ -205,7 +225,7 @@ func enterPact(x *command.Request, args command.Args) error {
 		return ErrFollowEnded
 	case asked.Job == own.Job:
 		asked.Positions = own.Positions
-	case asked.Stage == Following && x.Keys > 0:
+	case asked.Stage == Following && x.Keys > 0 && own.Stage != Retired:
 		return ErrHoldsKeys
 	}
 	if x.Door = eval.Shuts; asked.Stage == Open {
@@ -283,7 +303,11 @@ func authored(run func(x *command.Request, reached *uint64, position uint64, arg
 }
 
 // savePlan is "_plan author plan".
-func savePlan(x *command.Request, _ *uint64, _ uint64, args command.Args) error {
+func savePlan(x *command.Request, reached *uint64, position uint64, args command.Args) error {
+	if position != 0 && position <= *reached {
+		return x.OK()
+	}
+	*reached = max(*reached, position)
 	h, err := x.ShardRow(planName)
 	if err != nil {
 		return err
@@ -297,7 +321,7 @@ func followChanges(x *command.Request, reached *uint64, _ uint64, args command.A
 	var words command.Args
 	for r := codec.NewReader(args[0]); r.More(); {
 		position, partial, db := r.Uint(), r.Bool(), r.Uint()
-		if words, err = command.ReadArgs(&r, words); err != nil || db > command.Databases {
+		if words, err = command.ReadArgs(&r, words); err != nil || db > ofRecord {
 			return command.ErrMalformed
 		} else if position <= *reached {
 			continue
@@ -314,10 +338,16 @@ func followChanges(x *command.Request, reached *uint64, _ uint64, args command.A
 // change makes one, and names it if that fails.
 func (f follower) change(db command.DB, words command.Args) error {
 	x, replied := f.x, len(f.x.Out)
-	if db == command.Databases {
+	if db == ofRecord {
+		return (&change.Change{Records: words[0]}).EachRecord(f.applyRecord)
+	}
+	if db == ofEntry {
 		e, err := command.DecodeEntry(words[0])
-		if err != nil || !e.IsKey() {
+		if err != nil {
 			return command.ErrMalformed
+		}
+		if !e.IsKey() {
+			return command.ApplyEntry(x, &e)
 		}
 		r := command.NewRestorer(x, command.RestoreRules{Overwrite: true})
 		for _, token := range words[1:] {
@@ -342,6 +372,13 @@ func (f follower) change(db command.DB, words command.Args) error {
 	return nil
 }
 
+func (f follower) applyRecord(r *change.Record) error {
+	if err := command.ApplyRecord(f.x, r); err != nil {
+		return command.Errorf("the change of %.128q in database %d: %v", r.Key, r.DB, err)
+	}
+	return nil
+}
+
 // tellStamp is "_stamp author".
 func tellStamp(x *command.Request, reached *uint64, position uint64, _ command.Args) error {
 	*reached = max(*reached, position)
@@ -362,6 +399,9 @@ func wipeStep(x *command.Request, reached *uint64, position uint64, args command
 		upTo = r.Uint()
 	}
 	next, err := x.RemoveSome(args[2], func(h *keyspace.Head) bool {
+		if db == Everything {
+			return command.IsMirrored(h) && h.Stored.Stamp <= upTo
+		}
 		return h.Class == keyspace.KeyRows && h.Stored.Stamp <= upTo && (db == command.Databases || db == command.DB(h.DB)) && slots.Has(command.RedisSlot(h.Name))
 	})
 	if *reached = position - 1; next == nil { // no request that was given up may land between two steps

@@ -15,10 +15,8 @@ import (
 )
 
 const (
-	// pollInterval is how often a reader looks for the next segment. After every pollsPerCheck it makes sure that none is missing.
-	pollInterval, pollsPerCheck = 200 * time.Millisecond, 25
-	// silentFor is how long no segment may come before the reader says so.
-	silentFor = 30 * time.Second
+	// flushInterval is how often a reader looks whether its batch is due.
+	flushInterval = 200 * time.Millisecond
 	// batchBytes of lines are delivered whatever their age.
 	batchBytes = 64 << 20
 )
@@ -62,7 +60,7 @@ type batch struct {
 	size   int
 }
 
-func (r *Reader) options() backup.Options { return backup.Options{Patience: r.Patience} }
+func (r *Reader) options() backup.Options { return backup.Options{Patience: r.Patience, Tell: r.Tell} }
 
 // patiently repeats a step while the place fails in a way that may pass.
 func (r *Reader) patiently(ctx context.Context, step func() error) error {
@@ -123,7 +121,7 @@ func (r *Reader) readBase(ctx context.Context) error {
 		return nil
 	}
 	folder := r.Place.Folder(r.at.Base)
-	m, err := backup.ReadManifest(ctx, folder, r.options())
+	m, err := r.baseManifest(ctx, folder)
 	if err != nil {
 		return fmt.Errorf("read the base with which this reading began: %w", err)
 	}
@@ -146,20 +144,38 @@ func (r *Reader) readBase(ctx context.Context) error {
 	})
 }
 
+// baseManifest returns that of the position's base. A copy stays beside the checkpoint, since the reader needs it for longer than a base may be kept.
+func (r *Reader) baseManifest(ctx context.Context, folder backup.Storage) (*backup.Manifest, error) {
+	if r.Checkpoint == "" {
+		return backup.ReadManifest(ctx, folder, r.options())
+	}
+	m, err := backup.ReadManifest(ctx, r.baseCopy(), r.options())
+	if !errors.Is(err, backup.ErrNoBackup) {
+		return m, err
+	}
+	m, err = backup.ReadManifest(ctx, folder, r.options())
+	if err != nil {
+		return nil, err
+	}
+	return m, m.CopyTo(ctx, r.baseCopy(), r.options())
+}
+
+func (r *Reader) baseCopy() backup.Dir { return backup.Dir(r.Checkpoint + ".base") }
+
 // follow reads one segment after another.
 func (r *Reader) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The next segment is fetched and decoded while the last is rendered and delivered.
 	segments, failed := make(chan *feed.Segment), make(chan error, 1)
-	chain := feed.At(r.Place, r.at.Segment)
-	go func() { failed <- r.fetch(ctx, chain, segments) }()
-	ticks := time.NewTicker(pollInterval)
+	next := r.at.Segment
+	go func() { failed <- backup.ReadSegments(ctx, r.Place, next, r.options(), segments) }()
+	ticks := time.NewTicker(flushInterval)
 	defer ticks.Stop()
 	for {
 		select {
 		case err := <-failed:
-			return err
+			return advise(err)
 		case <-ticks.C:
 		case segment := <-segments:
 			if err := r.take(segment); err != nil {
@@ -175,48 +191,12 @@ func (r *Reader) follow(ctx context.Context) error {
 	}
 }
 
-func (r *Reader) fetch(ctx context.Context, chain *feed.Chain, to chan<- *feed.Segment) error {
-	for polls, since := 0, time.Now(); ; {
-		var segment *feed.Segment
-		err := r.patiently(ctx, func() (err error) {
-			segment, err = chain.Read(ctx, cluster.AllHashes)
-			if errors.Is(err, feed.ErrNotYet) && polls%pollsPerCheck == pollsPerCheck-1 {
-				return r.checkNotMissing(ctx, chain.Next())
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, feed.ErrNotYet) {
-			return err
-		}
-		var next chan<- *feed.Segment
-		var again <-chan time.Time
-		if segment != nil {
-			next, polls, since = to, 0, time.Now()
-		} else {
-			again, polls = time.After(pollInterval), polls+1
-		}
-		if polls == int(silentFor/pollInterval) {
-			r.Tell(fmt.Sprintf("No segment has come since %s. Is `spotkv backup --follow` running?", since.UTC().Format(time.RFC3339)))
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case next <- segment:
-		case <-again:
-		}
+// advise adds what to do about segments that have been pruned.
+func advise(err error) error {
+	if errors.Is(err, feed.ErrPruned) {
+		return fmt.Errorf("%w. Begin again with --since start and no checkpoint, and keep more backups", err)
 	}
-}
-
-// checkNotMissing fails if a segment that is not there has been pruned or deleted.
-func (r *Reader) checkNotMissing(ctx context.Context, number uint64) error {
-	first, err := feed.First(ctx, r.Place)
-	if err == nil && number < first {
-		return fmt.Errorf("segment %d has been pruned, and the feed now begins with %d. Begin again with --since start and no checkpoint, and keep more backups", number, first)
-	}
-	if err != nil {
-		return err
-	}
-	return feed.CheckLast(ctx, r.Place, number-1)
+	return err
 }
 
 // take adds a segment's lines to the batch.
@@ -244,8 +224,7 @@ func (r *Reader) take(segment *feed.Segment) error {
 	}
 	r.add(first, chunks...)
 	r.at.Segment = segment.Number + 1
-	// A transaction that the base has may take a while to commit in every shard.
-	if r.base != nil && int64(segment.Through) > r.base.Finished.Add(time.Hour).UnixMilli() {
+	if r.base != nil && !r.base.MayOverlapAfter(&segment.Header) {
 		r.base, r.at.Base, r.at.BaseShard = nil, "", 0
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"time"
 
@@ -103,7 +102,7 @@ func (r *Reader) checkReached(ctx context.Context) error {
 		return err
 	}
 	if r.at.Segment < first {
-		return r.checkNotMissing(ctx, r.at.Segment)
+		return advise(feed.CheckNotMissing(ctx, r.Place, r.at.Segment))
 	}
 	_, err = feed.At(r.Place, r.at.Segment-1).ReadHeader(ctx)
 	if errors.Is(err, feed.ErrNotYet) {
@@ -114,11 +113,15 @@ func (r *Reader) checkReached(ctx context.Context) error {
 
 func (r *Reader) findBase(ctx context.Context) error {
 	m, folder, err := backup.NewestBase(ctx, r.Place, r.options())
+	if err == nil && m == nil && feed.IsRemainder(ctx, r.Place) {
+		r.at.Segment = 1
+		return nil
+	}
 	if err == nil && m == nil {
 		err = errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun: try again when that is done")
 	}
 	if err == nil {
-		r.at.Base, r.at.Segment = path.Base(filepath.ToSlash(folder.String())), m.Segment+1
+		r.at.Base, r.at.Segment = backup.FolderName(folder), m.Segment+1
 	}
 	return err
 }
@@ -171,8 +174,14 @@ func (r *Reader) save(ctx context.Context) error {
 		return nil
 	}
 	text, err := json.Marshal(r.at)
+	if err == nil && r.saved.Feed == "" { // an earlier reading may have left its own base there
+		err = backup.ForgetCopy(ctx, r.baseCopy())
+	}
 	if err == nil {
 		err = backup.Dir(filepath.Dir(r.Checkpoint)).Put(ctx, filepath.Base(r.Checkpoint), bytes.NewReader(append(text, '\n')))
+	}
+	if err == nil && r.saved.Base != "" && r.at.Base == "" {
+		err = backup.ForgetCopy(ctx, r.baseCopy())
 	}
 	if err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)

@@ -40,20 +40,23 @@ func ToCommand(shell string) Sink {
 		cmd := exec.CommandContext(ctx, "/bin/sh", "-c", shell)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = readerOf(lines), os.Stdout, os.Stderr
 		if err := cmd.Run(); err != nil {
-			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %w", first, err)
+			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %s", first, err.Error()) // whose exit code is not ours
 		}
 		return nil
 	}
 }
 
-// ToFiles writes each batch as a gzipped file, named by its first position. A batch that is repeated after a crash replaces its own file.
+// ToFiles writes each batch as a gzipped file, named by its first position and its size.
+// A batch that is repeated after a crash may be longer, and a warehouse would not load the same name again.
 func ToFiles(place backup.Storage, o backup.Options) Sink {
 	return func(ctx context.Context, first string, lines [][]byte) error {
 		// A gzip file may have any number of members, so they are compressed side by side.
 		members := make([][]byte, len(lines))
 		var compressing errgroup.Group
 		compressing.SetLimit(runtime.GOMAXPROCS(0))
+		size := 0
 		for i, chunk := range lines {
+			size += len(chunk)
 			compressing.Go(func() error {
 				var member bytes.Buffer
 				zipper, _ := gzip.NewWriterLevel(&member, gzip.BestSpeed) // which is a valid level
@@ -66,7 +69,7 @@ func ToFiles(place backup.Storage, o backup.Options) Sink {
 		if err := compressing.Wait(); err != nil {
 			return err
 		}
-		name, file := first+".jsonl.gz", bytes.Join(members, nil)
+		name, file := fmt.Sprintf("%s.%010d.jsonl.gz", first, size), bytes.Join(members, nil)
 		err := backup.Patiently(ctx, o, func() error { return place.Put(ctx, name, bytes.NewReader(file)) })
 		if err != nil {
 			return fmt.Errorf("write %s in %s: %w", name, place, err)

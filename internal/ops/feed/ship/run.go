@@ -33,6 +33,9 @@ type run struct {
 	lastGap, gapMoment uint64
 	// trouble is the latest failure of a shard in this round.
 	trouble error
+	// shutAt is the sequencer's moment when the cluster was first seen to be retired, or zero. doorSeen gets each look.
+	shutAt   uint64
+	doorSeen chan bool
 
 	// answers is filled by the cluster's goroutine, which must never wait.
 	inbox   sync.Mutex
@@ -62,7 +65,9 @@ func (r *run) loop(ctx context.Context) (err error) {
 		case <-r.woken:
 			err = r.takeAnswers()
 		case err = <-r.written:
-			r.endWrite(err)
+			err = r.endWrite(err)
+		case retired := <-r.doorSeen:
+			r.noteDoor(retired)
 		case <-halves.C:
 			if r.overdue {
 				r.beginRound()
@@ -181,17 +186,18 @@ func (r *run) cutIfDue(ctx context.Context) {
 	if len(segment.Gaps) > 0 {
 		r.lastGap, r.gapMoment = segment.Number, moment+1
 	}
+	segment.End = r.mayEnd(segment)
 	r.writing, r.due = segment, false
 	go func() {
 		r.written <- r.insist(ctx, mayPass, func() error { return r.chain.Write(ctx, segment) })
 	}()
 }
 
-func (r *run) endWrite(err error) {
+func (r *run) endWrite(err error) error {
 	segment := r.writing
 	r.writing = nil
 	if err != nil {
-		return
+		return err
 	}
 	r.sequencer.Stored()
 	if !r.State().Active {
@@ -215,4 +221,8 @@ func (r *run) endWrite(err error) {
 	if r.Stored != nil {
 		r.Stored(&segment.Header)
 	}
+	if segment.End {
+		return feed.ErrEnded
+	}
+	return nil
 }

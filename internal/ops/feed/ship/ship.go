@@ -37,6 +37,7 @@ type Cluster interface {
 // Shipper ships one cluster's changes to one place.
 type Shipper struct {
 	Cluster Cluster
+	Door    Door
 	Store   feed.Store
 	// Passing reports whether a failure of the store may pass. At the start any other is fatal. Later all are tried again.
 	Passing func(error) bool
@@ -50,6 +51,8 @@ type Shipper struct {
 	state State
 	// healed is the latest segment after which a base has begun and been finished.
 	healed uint64
+	// baseless means that it writes a feed's remainder, whose end waits for no base.
+	baseless bool
 }
 
 // State is what a shipper knows of its feed.
@@ -85,7 +88,8 @@ func (s *Shipper) update(change func(*State)) {
 	s.state.Last.Cursors = nil
 }
 
-// Run ships until the context ends, and then returns nil. It fails only for what needs an operator.
+// Run ships until the context ends, and then returns nil, or until the feed has ended with a cut-over. Its State then has that end.
+// It fails only for what needs an operator.
 func (s *Shipper) Run(ctx context.Context) error {
 	if s.Interval == 0 {
 		s.Interval = Interval
@@ -106,6 +110,17 @@ func (s *Shipper) run(ctx context.Context) error {
 		id, err = feed.Claim(ctx, s.Store, s.Cluster.Spec().ID)
 		return err
 	})
+	if err == nil {
+		err = s.shipToEnd(ctx, id)
+	}
+	if err == nil {
+		err = s.afterEnd(ctx, id)
+	}
+	return err
+}
+
+// shipToEnd returns nil once the feed has ended, whoever has written that.
+func (s *Shipper) shipToEnd(ctx context.Context, id change.FeedID) (err error) {
 	for err == nil {
 		err = s.ship(ctx, id)
 		if errors.Is(err, feed.ErrTaken) {
@@ -113,6 +128,10 @@ func (s *Shipper) run(ctx context.Context) error {
 			s.Log.Info("another shipper is writing this feed, so this one stands by")
 			err = s.standBy(ctx)
 		}
+	}
+	s.update(func(state *State) { state.Active, state.Backlog = false, 0 })
+	if errors.Is(err, feed.ErrEnded) {
+		return nil
 	}
 	return err
 }
@@ -165,6 +184,9 @@ func (s *Shipper) standBy(ctx context.Context) error {
 	chain := feed.At(s.Store, last.Number+1)
 	for silent := 0; silent < silentRounds; {
 		s.update(func(state *State) { state.Last = *last })
+		if last.End {
+			return feed.ErrEnded
+		}
 		next, err := chain.ReadHeader(ctx)
 		if err == nil {
 			last, silent = next, 0
@@ -181,17 +203,18 @@ func (s *Shipper) standBy(ctx context.Context) error {
 
 // ship goes on from what the place has, until that fails.
 func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
-	r := &run{Shipper: s, id: id, written: make(chan error, 1), woken: make(chan struct{}, 1)}
+	r := &run{Shipper: s, id: id, written: make(chan error, 1), woken: make(chan struct{}, 1), doorSeen: make(chan bool)}
 	err := s.insist(ctx, mayPass, func() (err error) {
 		r.sequencer = order.New(s.Cluster.Spec(), id, budget)
 		r.chain, err = r.sequencer.Resume(ctx, s.Store)
 		return err
 	})
+	s.update(func(state *State) { state.Last = r.sequencer.Last() })
 	if err != nil {
 		return err
 	}
-	s.update(func(state *State) { state.Last = r.sequencer.Last() })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go r.watchDoor(ctx)
 	return r.loop(ctx)
 }

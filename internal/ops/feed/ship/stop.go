@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -17,27 +18,66 @@ const stopsAtOnce = 256
 
 // Stop has every shard give up its changes, and keep no more. A shipper that still runs turns them on again, behind a gap.
 func Stop(ctx context.Context, c Cluster) error {
+	err := eachShard(c, func(shard cluster.HashRange) error {
+		_, err := ask(ctx, c, switchCall(shard, 0, nil))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return LeaveNote(ctx, c, nil)
+}
+
+// release is Stop for only those shards that keep their changes for some feed.
+func release(ctx context.Context, c Cluster, id change.FeedID) error {
+	return eachShard(c, func(shard cluster.HashRange) error {
+		keeps, err := keepsChangesFor(ctx, c, shard, id)
+		if err == nil && keeps && shard.First == 0 {
+			err = LeaveNote(ctx, c, nil)
+		}
+		if err == nil && keeps {
+			_, err = ask(ctx, c, switchCall(shard, 0, nil))
+		}
+		return err
+	})
+}
+
+func keepsChangesFor(ctx context.Context, c Cluster, shard cluster.HashRange, id change.FeedID) (bool, error) {
+	body, err := send(ctx, c, router.Call{To: shard, AtLeader: true, Operator: true, Body: change.Fetch{}.Encode()})
+	if err != nil {
+		return false, err
+	}
+	page, err := change.DecodePage(body)
+	return page.Feed == id, err
+}
+
+func eachShard(c Cluster, do func(cluster.HashRange) error) error {
 	var group errgroup.Group
 	group.SetLimit(stopsAtOnce)
 	for whole := range c.Map().Over(cluster.AllHashes) {
 		group.Go(func() error {
 			return cluster.Cover(c.Map, whole.HashRange, func(shard cluster.Range) error {
-				_, err := ask(ctx, c, switchCall(shard.HashRange, 0, nil))
-				if err != nil {
+				if err := do(shard.HashRange); err != nil {
 					return fmt.Errorf("shard %d: %w", shard.Shard, err)
 				}
 				return nil
 			})
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return LeaveNote(ctx, c, nil)
+	return group.Wait()
 }
 
 // ask makes a call whose body is one command, and returns the text of its reply.
 func ask(ctx context.Context, c Cluster, call router.Call) ([]byte, error) {
+	body, err := send(ctx, c, call)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := command.Reply(body)
+	return reply.Text, err
+}
+
+func send(ctx context.Context, c Cluster, call router.Call) ([]byte, error) {
 	done := make(chan router.Result, 1)
 	call.Done = func(result router.Result) {
 		result.Body = slices.Clone(result.Body)
@@ -48,10 +88,6 @@ func ask(ctx context.Context, c Cluster, call router.Call) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case result := <-done:
-		if result.Err != nil {
-			return nil, result.Err
-		}
-		reply, err := command.Reply(result.Body)
-		return reply.Text, err
+		return result.Body, result.Err
 	}
 }

@@ -1,0 +1,23 @@
+package backup
+
+import (
+	"context"
+	"testing"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+)
+
+// AddBase is for the tests of what reads a feed. The base began after a segment, and has the changes up to an index.
+func AddBase(t *testing.T, place Storage, spec cluster.Spec, segment, index uint64, entries []command.Entry) {
+	to, _, err := seriesOptions.findPlace(t.Context(), place, spec, false)
+	must(t, err)
+	spec.Shards = sampleSpec.Shards
+	m := newManifest(spec)
+	m.Segment = segment
+	must(t, m.fill(t.Context(), copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
+		copied, err := copyOf(entries)(ctx, shard, w)
+		copied.Index = index
+		return copied, err
+	}), to, &seriesOptions))
+}

@@ -1,0 +1,253 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
+)
+
+// A feed's records get their positions by counting from the plan's. So every run gives a record the same one, and no shard takes it twice.
+
+const (
+	// baseShardsAtOnce of a base's shards are loaded together, each in rounds of baseRoundWeight.
+	baseShardsAtOnce, baseRoundWeight = 32, 1 << 20
+	// mostGapsKept bounds the gaps in the plan.
+	mostGapsKept = 20
+)
+
+// errNeedsBase means that the segments cannot be applied from where the cluster is.
+var errNeedsBase = errors.New("the cluster needs a new base")
+
+// applyToEnd returns nil once the feed has ended, and the cluster has all that it can get. That is all unless the plan has Gaps.
+func (r *Region) applyToEnd(ctx context.Context) error {
+	for !r.current().Ended {
+		err := r.applySegments(ctx)
+		if !errors.Is(err, errNeedsBase) {
+			return err
+		}
+		loaded, err := r.loadNextBase(ctx)
+		if !loaded {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadNextBase waits for a whole base that makes up for the plan's next segment. It gives up if the feed has ended without one.
+func (r *Region) loadNextBase(ctx context.Context) (loaded bool, err error) {
+	for told := false; ; told = true {
+		last, err := r.lastHeader(ctx)
+		if err != nil {
+			return false, err
+		}
+		base, folder, err := backup.NewestBase(ctx, r.From, r.options())
+		p := r.current()
+		switch {
+		case err != nil:
+			return false, err
+		case base != nil && base.Segment >= p.Segment:
+			err = r.loadBase(ctx, base, folder)
+			return err == nil, err
+		case last.End && len(p.Gaps) > 0:
+			return false, nil
+		case last.End:
+			return false, fmt.Errorf("the feed in %s has ended, and has no whole base to go on from", r.From)
+		case !told:
+			r.To.Tell("Waiting for a whole base, which `spotkv backup --follow` takes. The cluster keeps its keys meanwhile.")
+		}
+		if err := pause(ctx, beat); err != nil {
+			return false, err
+		}
+	}
+}
+
+// lastHeader returns an empty one if the shipper has yet to write its first.
+func (r *Region) lastHeader(ctx context.Context) (last *feed.Header, err error) {
+	err = backup.Patiently(ctx, r.options(), func() (err error) {
+		last, err = feed.Last(ctx, r.From)
+		return err
+	})
+	if errors.Is(err, feed.ErrNone) {
+		return new(feed.Header), nil
+	}
+	return last, err
+}
+
+// loadBase replaces all of the cluster's keys, tokens and scripts.
+func (r *Region) loadBase(ctx context.Context, base *backup.Manifest, folder backup.Storage) error {
+	r.To.tellf("Loading the base %s.", folder)
+	o := r.options()
+	o.Progress = func(p backup.Progress) { r.update(func(_ *feedPlan, s *RegionStatus) { s.Loading = &p }) }
+	keys, err := r.To.keyspace(ctx, 0).Count()
+	if err == nil && keys > 0 {
+		err = base.Verify(ctx, folder, o)
+	}
+	if err != nil {
+		return err
+	}
+	// A run that was killed may have taken some shards past the plan's position.
+	position, err := r.To.highestPosition(ctx, ofChanges)
+	if err != nil {
+		return err
+	}
+	r.update(func(p *feedPlan, _ *RegionStatus) { *p = feedPlan{ID: p.ID, Saves: p.Saves, Recoveries: p.Recoveries} })
+	if err := r.save(ctx); err != nil {
+		return err
+	}
+	s := r.newSink(position)
+	err = s.replace(ctx, ingest.Wiped{DB: ingest.Everything, Slots: new(ingest.SlotSet)}, func() error {
+		return backup.EachShard(ctx, folder, base, o, func(ctx context.Context, read func(func(command.Entry) error) error) error {
+			return loadShard(ctx, r.newSink(s.position), read)
+		})
+	})
+	if err == nil {
+		err = r.To.noteRefilled(ctx, r.current().Recoveries)
+	}
+	if err == nil {
+		err = base.SetEvents(r.To.writableKeyspace(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	r.update(func(p *feedPlan, status *RegionStatus) {
+		p.Segment, p.Position, p.Base = base.Segment+1, s.position, backup.FolderName(folder)
+		p.Through, status.Loading = cluster.Millis(base.Started.UnixMilli()), nil
+	})
+	return r.save(ctx)
+}
+
+// loadShard writes one shard of a base beside the others. All their changes are Partial, and so share one position:
+// each replaces a whole key, so a repeat does no harm until the wipe that follows, which takes every shard past that position.
+func loadShard(ctx context.Context, s *sink, read func(func(command.Entry) error) error) error {
+	err := read(func(e command.Entry) error {
+		if command.IsGatewaysToken(e.Kind, e.Name) {
+			return nil
+		}
+		for c := range ingest.ChangesOf(&e) {
+			c.Partial = true
+			s.add(c)
+		}
+		if s.weight < baseRoundWeight {
+			return nil
+		}
+		return s.flush(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return s.flush(ctx)
+}
+
+func (r *Region) newSink(position uint64) *sink {
+	return newSink(r.To, ingest.Author{Runner: r.pact.Runner, Part: ofChanges}, position)
+}
+
+// applySegments returns nil after the feed's end.
+func (r *Region) applySegments(ctx context.Context) error {
+	p := r.current()
+	if p.Segment == 0 {
+		return errNeedsBase
+	}
+	var base *backup.Manifest
+	if p.Base != "" {
+		var err error
+		base, err = backup.ReadManifest(ctx, r.From.Folder(p.Base), r.options())
+		if errors.Is(err, backup.ErrNoBackup) {
+			r.To.tellf("The base %s has been pruned.", p.Base)
+			r.update(func(p *feedPlan, _ *RegionStatus) { p.Segment = 0 })
+			return errNeedsBase
+		}
+		if err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The next segment is fetched and decoded while the last is applied.
+	segments, failed := make(chan *feed.Segment), make(chan error, 1)
+	go func() { failed <- backup.ReadSegments(ctx, r.From, p.Segment, r.options(), segments) }()
+	for {
+		select {
+		case err := <-failed:
+			if errors.Is(err, feed.ErrPruned) {
+				r.To.tellf("The cluster is too far behind: %v.", err)
+				return errNeedsBase
+			}
+			return err
+		case segment := <-segments:
+			if err := r.applySegment(ctx, segment, base); err != nil || segment.End {
+				return err
+			}
+			if r.current().Base == "" {
+				base = nil
+			}
+		}
+	}
+}
+
+// applySegment leaves out what a base has, unless that is nil. It applies nothing of a segment with a gap.
+func (r *Region) applySegment(ctx context.Context, segment *feed.Segment, base *backup.Manifest) error {
+	if len(segment.Gaps) > 0 {
+		r.To.tellf("Segment %d has a gap: %v.", segment.Number, segment.Gaps[0])
+		r.update(func(p *feedPlan, _ *RegionStatus) { p.Gaps = segment.Gaps[:min(len(segment.Gaps), mostGapsKept)] })
+		return errNeedsBase
+	}
+	s, changes := r.newSink(r.current().Position), 0
+	for _, step := range segment.Steps {
+		changes += len(step)
+		if err := s.addStep(step, base); err != nil {
+			return fmt.Errorf("segment %d: %w", segment.Number, err)
+		}
+	}
+	if err := s.flush(ctx); err != nil {
+		return fmt.Errorf("segment %d: %w", segment.Number, err)
+	}
+	r.update(func(p *feedPlan, status *RegionStatus) {
+		p.Segment, p.Position, p.Through = segment.Number+1, s.position, max(p.Through, segment.Through)
+		p.Ended, p.Forced = segment.End, segment.Forced
+		if base != nil && !base.MayOverlapAfter(&segment.Header) {
+			p.Base = ""
+		}
+		status.Changes += int64(changes)
+	})
+	return nil
+}
+
+// addStep adds the records of a request that a base lacks, or all if that is nil.
+func (s *sink) addStep(step feed.Step, base *backup.Manifest) (err error) {
+	for i := 0; i < len(step) && err == nil; i++ {
+		err = step[i].EachRecord(func(r *change.Record) error {
+			if base != nil && base.Has(&step[i], r.Hash) {
+				return nil
+			}
+			return s.addRecord(r)
+		})
+	}
+	return err
+}
+
+func (s *sink) addRecord(r *change.Record) error {
+	if command.IsGatewaysToken(command.EntryKind(r.Type), r.Key) {
+		return nil
+	}
+	if r.Kind == change.Entire {
+		e, err := command.DecodeEntry(r.Body)
+		if err == nil {
+			s.put(&e)
+		}
+		return err
+	}
+	s.add(ingest.ChangeOfRecord(*r))
+	commands, err := command.CommandsAfter(r)
+	for _, args := range commands {
+		s.add(ingest.ChangeBy(command.DB(r.DB), r.Key, args))
+	}
+	return err
+}

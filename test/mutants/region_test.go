@@ -1,0 +1,27 @@
+package mutants
+
+import "testing"
+
+// These bugs make a second region differ from the first.
+func TestRegionMutants(t *testing.T) {
+	t.Parallel()
+	const apply = "ops/follow/regionapply.go"
+	once := func(prints string) catcher {
+		return catcher{"ops/backup", "^TestASecondRegionHasEachChangeOnceThroughKillsAndGaps$", prints}
+	}
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"a change that the base has applies again": {once("region_test.go"), edit{apply, "base != nil && base.Has(", "false && base.Has("}},
+		"the follower passes a gap":                {once("region_test.go"), edit{apply, "if len(segment.Gaps) > 0 {", "if false {"}},
+		"a new base leaves old tokens":             {once("differs"), edit{apply, "DB: ingest.Everything, Slots: new(ingest.SlotSet)", "DB: command.Databases, Slots: slotSet(allSlots)"}},
+		"a recovered shard goes on from the plan": {catcher{"ops/backup", "^TestASecondRegionIsRefilledAfterItsOwnRecovery$", "differs"},
+			edit{"ops/follow/region.go", "slices.Equal(stored.Recoveries, recoveries):\n\t\tp = *stored", "true:\n\t\tp = *stored\n\t\tp.Recoveries = recoveries"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}
