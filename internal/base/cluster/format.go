@@ -22,6 +22,7 @@ const Format7 Format = 7
 //   - the replaced machines in a node's identity, and stop records that need every witness
 //   - the feed of changes: its rows, its part of the ledger, its items in entries, and the edits that a transaction stages
 //   - a gateway's roll calls and urges, by which a waiting call replaces its leader
+//   - compressed tables (table.Compressed), on disks and in snapshots
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

@@ -61,9 +61,12 @@ func (x *splits) observe(tags []wire.KeyFigure) {
 	}
 }
 
+// rowBytes is the shard's size uncompressed. Splits go by it, since merging, dividing and backing up a shard take time for each row.
+func (s *shard) rowBytes() int64 { return s.bytes + s.saved }
+
 // large goes by a limit between half of the bytes and all of them. Hashes fill evenly, so with one limit all shards would split at once.
 func (x *splits) large(s *shard) bool {
-	return 2*s.bytes > x.bytes && float64(s.bytes) > float64(x.bytes)*math.Exp2(-float64(scatter(uint64(s.id)))/math.MaxUint64)
+	return 2*s.rowBytes() > x.bytes && float64(s.rowBytes()) > float64(x.bytes)*math.Exp2(-float64(scatter(uint64(s.id)))/math.MaxUint64)
 }
 
 func (x *splits) hot(s *shard) bool { return s.hotSince != 0 && x.p.now-s.hotSince >= unevenTime }
@@ -96,7 +99,7 @@ func (x *splits) next(s *shard) step {
 // send does not count as the shard's order. A split takes a while, and no rescue may wait for it.
 func (x *splits) send(s *shard) {
 	p := x.p
-	s.splitAt, s.leader.splitsAt = p.now, p.now+splitGap+time.Duration(float64(s.bytes)/splitRate*float64(time.Second))
+	s.splitAt, s.leader.splitsAt = p.now, p.now+splitGap+time.Duration(float64(s.rowBytes())/splitRate*float64(time.Second))
 	p.decide(s)
 	p.out = append(p.out, Order{s.leader.ID, wire.Order{Action: wire.SplitShard, Shard: s.id, Version: s.config.Version}})
 }

@@ -16,6 +16,7 @@ type account struct {
 	service wire.Service
 	behind  cluster.MemberSet
 	bytes   int64
+	saved   int64
 	load    float64
 
 	measured float64 // requests a second, smoothed
@@ -55,16 +56,21 @@ func (a *account) update() {
 // measure notes the size and load, and has them reported if they have changed much.
 func (a *account) measure(elapsed time.Duration) {
 	a.measured += (float64(a.l.serving.TakeRequests())/elapsed.Seconds() - a.measured) / 2
-	bytes := a.r.state.Ledger.KeyBytes()
-	if math.Abs(a.measured-a.load) > 2+a.load/4 || math.Abs(float64(bytes-a.bytes)) > 1024+float64(a.bytes)/20 {
+	bytes, saved := a.r.storedKeyBytes()
+	if math.Abs(a.measured-a.load) > 2+a.load/4 || differsMuch(bytes, a.bytes) || differsMuch(bytes+saved, a.bytes+a.saved) {
 		a.r.host.noteChange(a.r)
 	}
 }
 
+func differsMuch(bytes, reported int64) bool {
+	return math.Abs(float64(bytes-reported)) > 1024+float64(reported)/20
+}
+
 func (a *account) report() wire.ShardReport {
 	a.update()
-	a.bytes, a.load = a.r.state.Ledger.KeyBytes(), a.measured
-	report := wire.ShardReport{Shard: a.r.shard, Term: a.l.term, Config: *a.l.config(), Service: a.service, Bytes: a.bytes, Load: a.load}
+	a.bytes, a.saved = a.r.storedKeyBytes()
+	a.load = a.measured
+	report := wire.ShardReport{Shard: a.r.shard, Term: a.l.term, Config: *a.l.config(), Service: a.service, Bytes: a.bytes, Saved: a.saved, Load: a.load}
 	for i := range a.l.replication.Followers {
 		if a.behind.Has(i) {
 			report.Behind = append(report.Behind, a.l.replication.Followers[i].ID)
@@ -120,7 +126,7 @@ func (h *Host) Strays() []wire.Stray {
 func (h *Host) Used() int64 {
 	used := int64(0)
 	for _, r := range h.ordered {
-		used += r.state.Ledger.Bytes
+		used += r.StoredBytes()
 	}
 	return used
 }
@@ -133,7 +139,7 @@ func (h *Host) Lodged() (bytes []int64) {
 	for _, r := range h.ordered {
 		if p := h.Roster.Get(r.nodeOf(r.election.Leader())); h.Roster.IsGuest(p) && int(p.Cell) < cluster.MaxCells {
 			bytes = append(bytes, make([]int64, max(int(p.Cell)+1-len(bytes), 0))...)
-			bytes[p.Cell] += r.state.Ledger.Bytes
+			bytes[p.Cell] += r.StoredBytes()
 		}
 	}
 	return bytes

@@ -30,7 +30,7 @@ func Covers(h *Host, order *wire.Fetch) bool {
 func SpareBytes(h *Host) (bytes int64) {
 	for _, r := range h.awake {
 		if r.rescue.IsSpare() {
-			bytes += r.state.Ledger.Bytes
+			bytes += r.StoredBytes()
 		}
 	}
 	return bytes
@@ -40,7 +40,7 @@ func SpareBytes(h *Host) (bytes int64) {
 func DropSpares(h *Host, bytes int64) {
 	for _, r := range h.awake {
 		if bytes > 0 && r.rescue.IsSpare() {
-			bytes -= r.state.Ledger.Bytes
+			bytes -= r.StoredBytes()
 			h.drop(r)
 		}
 	}

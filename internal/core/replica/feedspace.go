@@ -23,7 +23,8 @@ func (h *Host) boundBacklog() {
 	if largest == nil {
 		return
 	}
-	space := used + h.Disk.Free()
+	stored, _ := h.Sizes()
+	space := stored + h.Disk.Free()
 	if capacity := h.self().Capacity; capacity != 0 {
 		space = min(space, capacity)
 	}

@@ -35,7 +35,7 @@ func (r *Replica) seekRepair() {
 // NeedsMend reports whether the replica is running, is damaged, and can be mended now.
 // A machine that lacks the room is full, so the planner moves replicas away until it has some.
 func (r *Replica) NeedsMend() bool {
-	return r.phase == running && r.unstoredSplits == 0 && !r.state.Hollow && r.Unreadable() && r.host.Disk.Free() > r.state.Ledger.Bytes
+	return r.phase == running && r.unstoredSplits == 0 && !r.state.Hollow && r.Unreadable() && r.host.Disk.Free() > r.StoredBytes()
 }
 
 // Damaged returns the shards of the replicas that are Unreadable, in order.

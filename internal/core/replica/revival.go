@@ -46,6 +46,7 @@ func (h *Host) PassBy() {
 func (h *Host) SetFormat(format cluster.Format) {
 	upgraded := h.opened && h.Format != 0 && h.Format < cluster.Format8 && format >= cluster.Format8
 	h.Format = format
+	h.tellDiskFormat()
 	if upgraded {
 		h.PassBy()
 	}

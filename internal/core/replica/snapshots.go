@@ -21,7 +21,7 @@ func (l *leader) orderSnapshots() {
 	if wanting == 0 || !l.config().Quorum(l.members((*follower).Present)) {
 		return
 	}
-	order := wire.Fetch{Shard: l.r.shard, Depth: l.config().Depth, Leader: l.r.ID(), Bytes: l.r.state.Ledger.Bytes, Skipped: l.config().Skipped}
+	order := wire.Fetch{Shard: l.r.shard, Depth: l.config().Depth, Leader: l.r.ID(), Bytes: l.r.StoredBytes(), Skipped: l.config().Skipped}
 	var sound cluster.MemberSet
 	var horizons []cluster.Millis
 	count := func(i int) {

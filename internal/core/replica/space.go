@@ -57,7 +57,7 @@ func (h *Host) NeedsAiling() bool {
 	})
 }
 
-// sizes is the bytes in all of a node's replicas, and in the largest. Entries keep it
+// sizes is the stored bytes in all of a node's replicas, and in the largest. Entries keep it
 // up while it is known, since it is wanted often and a visit to every replica is slow.
 type sizes struct {
 	sum, largest int64
@@ -75,7 +75,7 @@ func (h *Host) Sizes() (sum, largest int64) {
 	if !h.sizes.known || invariant.Costly {
 		counted := sizes{known: true}
 		for _, r := range h.ordered {
-			counted.change(0, r.state.Ledger.Bytes)
+			counted.change(0, r.StoredBytes())
 		}
 		invariant.Check(!h.sizes.known || h.sizes == counted, "the host knows its replicas' sizes")
 		h.sizes = counted

@@ -65,6 +65,7 @@ func (r *Replica) tend(round int) {
 	if r.phase == running {
 		r.rescue.QuestionQuietLeader(round)
 		r.serving.LookForOutage()
+		r.refreshPacking()
 	}
 	l := r.leader
 	if l == nil {

@@ -52,6 +52,19 @@ func (s *Store) survey() survey {
 	return found
 }
 
+// chooseFilters shares the cache out anew. The catalog must be locked.
+func (s *Store) chooseFilters() {
+	s.cache.ChooseFilters(func(yield func(*table.Table) bool) {
+		for _, v := range s.catalog.shards {
+			for _, t := range v.tables {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+	})
+}
+
 // review wakes the compactors that have work. The catalog must be locked.
 func (s *Store) review() {
 	for i, merges := range s.survey().merges {

@@ -49,7 +49,7 @@ func (f *filler) write(shards cluster.ShardID, numbers []int, size int) {
 				delete(f.want, string(c.Key))
 			}
 			if size >= 0 {
-				c.Value = bytes.Repeat([]byte{byte(rand.Uint32())}, size)
+				c.Value = noise(size)
 				f.want[string(c.Key)] = string(c.Value)
 				f.rowBytes[shard] += int64(c.Size())
 			}
@@ -129,7 +129,7 @@ func TestMovesRewriteNothing(t *testing.T) {
 	f.drop(1)
 	f.drop(2)
 	f.do(func(done func()) {
-		f.Install(2, testMap.Span(2), nil, stage(f.opened, 2, 2000, make([]byte, 1000)), done)
+		f.Install(2, testMap.Span(2), nil, stage(f.opened, 2, 2000, noise(1000)), done)
 	})
 	f.drop(2)
 	if overhead := f.overhead(); overhead > 1.02 || f.Stats().CompactedBytes != 0 {

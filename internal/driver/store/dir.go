@@ -18,6 +18,7 @@ const (
 	// pebbleFormat kept rows in a Pebble database. It is migrated at the start.
 	pebbleFormat = 1
 	// Format may have tables in table.SharedPrefixes. Format 2 had only table.WholeKeys, and is raised at the start.
+	// It may also have table.Compressed, which the manifest tells: a release that lacks that refuses the field.
 	Format = 3
 )
 

@@ -47,6 +47,7 @@ func tryOpen(t testing.TB, fs vfs.FS, path string, options Options) (*opened, er
 		_ = dir.Close()
 		return nil, err
 	}
+	o.SetFormat(cluster.Format8)
 	return o, nil
 }
 

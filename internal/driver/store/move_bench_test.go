@@ -27,7 +27,7 @@ func BenchmarkMove(b *testing.B) {
 	for _, shard := range []struct{ rows, valueBytes int }{{250, 1040}, {38_000, 1040}, {500_000, 50}} {
 		from, to, span := openReal(b), openReal(b), testMap.Span(0)
 		from.do(func(done func()) {
-			from.Install(0, span, nil, stage(from, 0, shard.rows, make([]byte, shard.valueBytes)), done)
+			from.Install(0, span, nil, stage(from, 0, shard.rows, noise(shard.valueBytes)), done)
 		})
 		stored := from.view.versions[0]
 		size := stored.tables.Size()

@@ -10,7 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
-// This file decides which tables to merge, and how urgently. It does no I/O.
+// This file decides which tables to merge, and how urgently. It does no I/O. Its sizes are of space, so after compression.
 
 const (
 	// Tables are merged once together they are compactDepth times their largest. So
@@ -39,6 +39,9 @@ const (
 	// Shared files are emptied first once their unused parts pass this share of that room.
 	mostUnused = 1. / 4
 
+	// A lookup reads a block of each table whose filter is not in memory. A shard keeps at most mostUnfiltered of those.
+	mostUnfiltered = 2
+
 	// smallMergeBytes divides merges between two workers, so that the many small ones
 	// which keep reads short never wait behind a large one.
 	smallMergeBytes = 4 << 20
@@ -59,13 +62,13 @@ type merge struct {
 // whole reports whether the merge takes in the oldest table, and so may forget deletions.
 func (m *merge) whole() bool { return m.tables[len(m.tables)-1] == m.of.tables[len(m.of.tables)-1] }
 
-// size is about the most that the merge can write.
+// size is about what the merge writes.
 func (m *merge) size() int64 {
 	if len(m.tables) < len(m.of.tables) {
 		return m.tables.Size()
 	}
 	// Garbage counts whole keys, so it may take less room in the tables than that.
-	return min(max(m.tables.Size()-m.of.garbage(), m.of.rowBytes), m.tables.Size())
+	return min(max(m.tables.Size()-m.of.garbage(), m.of.measure().live), m.tables.Size())
 }
 
 // frees sums the files that go with the merge's tables.
@@ -83,8 +86,9 @@ func (m *merge) frees() (size int64) {
 // measures is what every survey needs of a version's tables. Most versions outlast many surveys, so it is worked out once.
 type measures struct {
 	// of is the version itself. A copy has other tables.
-	of       *version
-	rowBytes int64
+	of *version
+	// rowBytes is as Stack.RowBytes. All is the space that those rows take, and live that of the ones which a reader would find.
+	rowBytes, all, live int64
 	// depth is as if no table were busy.
 	depth float64
 }
@@ -93,7 +97,8 @@ type measures struct {
 func (v *version) measure() *measures {
 	if v.measures.of != v {
 		_, depth := surveyor{}.deepest(v, math.MaxInt64)
-		v.measures = measures{v, v.tables.RowBytes(), depth}
+		rowBytes := v.tables.RowBytes()
+		v.measures = measures{v, rowBytes, packedBytes(v.tables, rowBytes), packedBytes(v.tables, v.rowBytes), depth}
 	}
 	return &v.measures
 }
@@ -102,7 +107,7 @@ func (v *version) garbage() int64 {
 	if len(v.tables) < 2 && !v.clipped {
 		return 0 // no row hides another
 	}
-	return max(v.measure().rowBytes-v.rowBytes, 0)
+	return max(v.measure().all-v.measure().live, 0)
 }
 
 // survey is the merges that are due, the most overdue first, for the worker of
@@ -128,7 +133,9 @@ type surveyor struct {
 func (s surveyor) survey(versions []*version) (found survey) {
 	var rows, largest, garbage float64
 	for _, v := range versions {
-		if rows, largest = rows+float64(v.rowBytes), max(largest, float64(v.rowBytes)); !v.clipped { // or most is its other half's rows
+		live := float64(v.measure().live)
+		rows, largest = rows+live, max(largest, live)
+		if !v.clipped { // or most is its other half's rows
 			garbage += float64(v.garbage())
 		}
 	}
@@ -168,8 +175,8 @@ func (s surveyor) survey(versions []*version) (found survey) {
 		}
 		whole := s.forGarbage(v)
 		whole.overdue, whole.urgency = max(whole.overdue, tiers.overdue), max(whole.urgency, tiers.urgency)
-		if !add(whole) && !add(tiers) {
-			add(s.forSparseFiles(v))
+		if !add(whole) && !add(tiers) && !add(s.forSparseFiles(v)) {
+			add(s.forLookups(v))
 		}
 		if tiers.tables != nil && max(whole.tables.Size(), tiers.tables.Size()) > smallMergeBytes {
 			small, _ := s.deepest(v, smallMergeBytes)
@@ -206,12 +213,38 @@ func (s surveyor) deepest(v *version, limit int64) (m merge, depth float64) {
 }
 
 func (s surveyor) forGarbage(v *version) merge {
-	overdue := float64(v.garbage()) / max(s.allowed*float64(v.rowBytes), leastGarbageBytes)
+	overdue := float64(v.garbage()) / max(s.allowed*float64(v.measure().live), leastGarbageBytes)
+	if v.garbage() > 0 { // rows that take next to no space must still be read past
+		overdue = max(overdue, float64(v.measure().rowBytes-v.rowBytes)/max(mostGarbage*float64(v.rowBytes), leastGarbageBytes))
+	}
 	overdue = max(overdue, float64(v.skipped.Load())/float64(skippedTimes*max(v.measure().rowBytes, smallMergeBytes)))
 	if overdue < 1 || slices.ContainsFunc(v.tables, func(t *table.Table) bool { return s.busy[t] }) {
 		return merge{}
 	}
 	return merge{of: v, tables: v.tables, overdue: overdue, urgency: s.urgency}
+}
+
+// forLookups gently merges a shard's tables whose filters the cache has no room for. Each new one joins the one before. The oldest
+// joins them once that has cost about as much as rewriting it, which makes the sum of both costs least.
+func (s surveyor) forLookups(v *version) merge {
+	var unfiltered []int
+	for i, t := range v.tables {
+		if !t.Filtered() {
+			unfiltered = append(unfiltered, i)
+		}
+	}
+	if len(unfiltered) <= mostUnfiltered {
+		return merge{}
+	}
+	newest, oldest := unfiltered[0], unfiltered[len(unfiltered)-1]
+	tables := v.tables[newest:oldest]
+	if upper := float64(tables.Size()); upper*upper > 2*float64(v.tables[newest].Size())*float64(v.tables[oldest].Size()) {
+		tables = v.tables[newest:]
+	}
+	if slices.ContainsFunc(tables, func(t *table.Table) bool { return s.busy[t] }) {
+		return merge{}
+	}
+	return merge{of: v, tables: tables}
 }
 
 // forSparseFiles moves tables out of shared files that are largely unused, so that those can go.

@@ -57,7 +57,7 @@ func (s *Store) migrationPeak(db *pebble.DB, old *oldData) (peak int64, err erro
 	}
 	var written, uncut, freed int64
 	for _, shard := range old.shards() {
-		span, w := old.owners.Span(shard), table.NewWriter(nowhere{Writer: io.Discard}, table.Newest, nil)
+		span, w := old.owners.Span(shard), table.NewWriter(nowhere{Writer: io.Discard}, table.SharedPrefixes, nil)
 		scanning := scanPebble(db, span, w.Add)
 		if _, ending := w.End(nil); scanning != nil || ending != nil {
 			return 0, errors.Join(scanning, ending)

@@ -65,6 +65,8 @@ type Store struct {
 	catalog catalog
 	view    view
 	cache   *table.Cache
+	// compresses means that the cluster reads table.Compressed.
+	compresses atomic.Bool
 	// openFiles has each *file with a handle as a key.
 	openFiles sync.Map
 	lastFile  atomic.Uint64
@@ -132,6 +134,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 		return nil, disk.Contents{}, err
 	}
 	s.post = options.Post
+	s.chooseFilters()
 	s.measureFree()
 	s.countResources()
 	for i := range s.compactors {
@@ -150,6 +153,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 			s.countResources()
 			// A commit may be waiting for space, and the figure for that must go on.
 			if s.measureFree(); s.catalog.mu.TryLock() {
+				s.chooseFilters()
 				s.review()
 				s.catalog.mu.Unlock()
 			}

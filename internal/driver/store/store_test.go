@@ -40,7 +40,7 @@ func TestSnapshotOutlivesItsShard(t *testing.T) {
 	defer o.close()
 	span := testMap.Span(1)
 	for _, size := range []int{0, ownFileBytes} {
-		o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 10, make([]byte, size)), done) })
+		o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 10, noise(size)), done) })
 		snapshot := o.Snapshot(span)
 		o.do(func(done func()) { o.Drop(1, span, done) })
 		o.settle()
@@ -149,7 +149,7 @@ func TestALimitedSnapshotLoadsNoLargeRow(t *testing.T) {
 	o := open(t, vfs.NewMem())
 	defer o.close()
 	span := testMap.Span(1)
-	o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 3, make([]byte, size)), done) })
+	o.do(func(done func()) { o.Install(1, span, nil, stage(o, 1, 3, noise(size)), done) })
 	for limit, want := range map[int]int{size / 2: 0, 2 * size: 4 * size} {
 		snapshot, loaded, met := o.Snapshot(span), 0, 0
 		snapshot.Limit(limit, func() { met++ })

@@ -19,6 +19,8 @@ type cursor struct {
 	// window, unless it is nil, holds the table from windowAt on, in place of the cache.
 	window   []byte
 	windowAt int64
+	// unpacked is then the memory for a compressed block's rows.
+	unpacked []byte
 
 	part, block int
 	index       index
@@ -46,7 +48,7 @@ func (c *cursor) find(key []byte, hash uint64) bool {
 	if c.err == nil {
 		c.index, c.err = c.table.index(c.part)
 	}
-	return c.err == nil && c.index.filter().mayHold(hash) && c.enterBlock(key) && c.skipTo(key) && bytes.Equal(c.suffix, key[c.shared:])
+	return c.err == nil && c.mayHold(hash) && c.enterBlock(key) && c.skipTo(key) && bytes.Equal(c.suffix, key[c.shared:])
 }
 
 // seek moves to the first row at or after a key.
@@ -78,11 +80,20 @@ func (c *cursor) enterPart(part int, key []byte) bool {
 		if c.index, c.err = c.table.index(c.part); c.err != nil {
 			return false
 		}
-		if !c.prefixed || c.index.filter().mayHold(c.prefix) {
+		if !c.prefixed || c.mayHold(c.prefix) {
 			return c.enterBlock(key)
+		}
+		if c.err != nil {
+			return false
 		}
 	}
 	return false
+}
+
+// mayHold asks the filter of the current part.
+func (c *cursor) mayHold(hash uint64) (may bool) {
+	may, c.err = c.table.mayHold(c.part, c.index, hash)
+	return may
 }
 
 // partFor returns the only part that may hold a key, unless it sets err.
@@ -120,9 +131,9 @@ func (c *cursor) loadBlock() bool {
 	case c.largest != 0 && end-at > c.largest:
 		c.err = ErrLarge
 	case c.window == nil:
-		c.rest, c.err = t.rows(at, end)
+		c.rest, c.err = t.rows(at, end, c.largest)
 	case end-at > readAhead:
-		c.rest, c.err = t.load(at, end)
+		c.rest, c.err = t.load(at, end, 0)
 	default:
 		if end > c.windowAt+int64(len(c.window)) {
 			c.window, c.windowAt = c.window[:min(readAhead, t.Size()-at)], at
@@ -131,8 +142,13 @@ func (c *cursor) loadBlock() bool {
 				c.err = t.read(c.window, at)
 			}
 		}
+		compressed := false
 		if c.err == nil {
-			c.rest, c.err = unframe(c.window[at-c.windowAt:end-c.windowAt], at)
+			c.rest, compressed, c.err = unframe(c.window[at-c.windowAt:end-c.windowAt], at)
+		}
+		if compressed {
+			c.unpacked, c.err = decompress(c.unpacked, c.rest, at, 0)
+			c.rest = c.unpacked
 		}
 	}
 	return c.err == nil

@@ -11,7 +11,7 @@ import (
 const mostHoles = 64
 
 // Holes returns the parts of some spans in which a row may be unreadable. Both lists are in order. If there are many it joins them.
-// A scan of the rest meets no bad block. It calls goOn before it reads each block of the spans, with its size, which may end the search.
+// Within meets no bad block in the rest, so a bad filter block makes no hole. It calls goOn before it reads each block of the spans, with its size, which may end the search.
 func (s Stack) Holes(within []rows.Span, goOn func(bytes int) bool) []rows.Span {
 	var holes []rows.Span
 	for _, t := range s {
@@ -47,7 +47,7 @@ func (t *Table) findHoles(part int, within []rows.Span, goOn func(bytes int) boo
 	if whole == nil {
 		return nil, true
 	}
-	content, err := t.load(p.Index, p.End)
+	content, err := t.load(p.Index, p.End, 0)
 	x := index(content)
 	if err != nil || !x.covers(p.Index-start) {
 		return whole, true
@@ -66,7 +66,7 @@ func (t *Table) findHoles(part int, within []rows.Span, goOn func(bytes int) boo
 		if !goOn(int(end - at)) {
 			return nil, false
 		}
-		if _, err := t.load(start+at, start+end); err != nil {
+		if _, err := t.load(start+at, start+end, 0); err != nil {
 			holes = append(holes, wanted...)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 )
 
 // index is the content of a part's last block, and is searched as it lies: a count,
-// an entry for each block of rows, those blocks' lower bounds, and a Bloom filter.
+// an entry for each block of rows, those blocks' lower bounds, and a Bloom filter
+// unless that is in the block before.
 // An entry is where its block ends in the part, and where its bound ends among the bounds.
 type index []byte
 
@@ -61,7 +62,11 @@ func (x index) covers(size int64) bool {
 		}
 		inPart, inBounds = end, boundEnd
 	}
-	return inPart == size && len(x.afterEntries())-inBounds >= lineBytes
+	filterBytes := len(x.afterEntries()) - inBounds
+	if filterBytes == 0 {
+		return size-inPart >= frameBytes+lineBytes
+	}
+	return inPart == size && filterBytes >= lineBytes
 }
 
 // indexBuilder gathers a part's index.
@@ -87,20 +92,25 @@ func (b *indexBuilder) filterBytes() int {
 	return (len(b.hashes)*bitsPerHash/8/lineBytes + 1) * lineBytes
 }
 
-func (b *indexBuilder) size() int {
-	return countBytes + len(b.entries) + len(b.bounds) + b.filterBytes()
-}
+// bareBytes is the size of the index without its filter.
+func (b *indexBuilder) bareBytes() int { return countBytes + len(b.entries) + len(b.bounds) }
 
-// finish appends the index, and starts the next.
-func (b *indexBuilder) finish(dst []byte) []byte {
-	dst = append(append(le.AppendUint32(dst, uint32(len(b.entries)/entryBytes)), b.entries...), b.bounds...)
-	dst = append(dst, make([]byte, b.filterBytes())...)
-	f := filter(dst[len(dst)-b.filterBytes():])
+// finish returns the index, and starts the next. If the filter is to be apart it returns that too.
+func (b *indexBuilder) finish(apart bool) (x index, f filter) {
+	if apart {
+		x, f = make([]byte, b.bareBytes()), make([]byte, b.filterBytes())
+	} else {
+		x = make([]byte, b.bareBytes()+b.filterBytes())
+		f = filter(x[b.bareBytes():])
+	}
+	le.PutUint32(x, uint32(len(b.entries)/entryBytes))
+	copy(x[countBytes:], b.entries)
+	copy(x.afterEntries(), b.bounds)
 	for _, hash := range b.hashes {
 		f.add(hash)
 	}
 	*b = indexBuilder{b.entries[:0], b.bounds[:0], b.hashes[:0]}
-	return dst
+	return x, f
 }
 
 // prefixOf returns what all rows of one tag share. A scan within it, as of a

@@ -14,8 +14,10 @@ const (
 	// SharedPrefixes leaves out the start of a key that the row before it in its block has
 	// too, and cuts bounds at maxBoundBytes.
 	SharedPrefixes Format = 2
+	// Compressed may compress a block of rows, and gives a large filter a block of its own.
+	Compressed Format = 3
 	// Newest is the latest format of this build.
-	Newest = SharedPrefixes
+	Newest = Compressed
 )
 
 // A row starts with varints: the count of bytes that its key shares with the previous one (not

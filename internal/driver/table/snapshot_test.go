@@ -36,7 +36,7 @@ func sent(t testing.TB, s *Snapshot, newest Format) []byte {
 }
 
 func TestASnapshotArrivesWholeInAFormatThatItsReceiverTakes(t *testing.T) {
-	for _, stored := range [][]Format{{WholeKeys, WholeKeys}, {WholeKeys, SharedPrefixes}, {SharedPrefixes, WholeKeys}} {
+	for _, stored := range [][]Format{{WholeKeys, WholeKeys}, {WholeKeys, SharedPrefixes}, {SharedPrefixes, WholeKeys}, {SharedPrefixes, Compressed}} {
 		for takes := WholeKeys; takes <= Newest; takes++ {
 			random := rand.New(rand.NewPCG(1, 1))
 			s, all := sampleSnapshot(t, random, 1000, stored...)

@@ -2,8 +2,8 @@
 // written. A table's bytes mean the same at any offset of any file, so many can
 // share a file, and one moves between machines as it is.
 //
-// A table is a series of parts. A part is some blocks of rows, and then a block
-// with their index. Every block has a checksum. docs/formats.md has the bytes.
+// A table is a series of parts. A part is some blocks of rows, which may be compressed, and then
+// their filter and index. Every block has a checksum. docs/formats.md has the bytes.
 package table
 
 import (
@@ -34,10 +34,18 @@ type Layout struct {
 	Parts    []Part `cbor:"2,keyasint"`
 	// SharedPrefixes tells the format. A build that knows only WholeKeys refuses a manifest with this field.
 	SharedPrefixes bool `cbor:"3,keyasint,omitempty"`
+	// Compressed does the same for the next format, whether or not any block has shrunk.
+	Compressed bool `cbor:"4,keyasint,omitempty"`
+	// FilterBytes sums the filters that have blocks of their own, and SavedBytes what compression has taken off the others.
+	FilterBytes int64 `cbor:"5,keyasint,omitempty"`
+	SavedBytes  int64 `cbor:"6,keyasint,omitempty"`
 }
 
 func (l *Layout) format() Format {
-	if l.SharedPrefixes {
+	switch {
+	case l.Compressed:
+		return Compressed
+	case l.SharedPrefixes:
 		return SharedPrefixes
 	}
 	return WholeKeys
@@ -75,6 +83,9 @@ func (l *Layout) Check() error {
 	if len(l.Parts) == 0 {
 		return fmt.Errorf("%w: it has no parts", ErrCorrupt)
 	}
+	if l.FilterBytes < 0 || l.FilterBytes > l.Size() || l.SavedBytes < 0 {
+		return fmt.Errorf("%w: its sizes do not add up", ErrCorrupt)
+	}
 	return nil
 }
 
@@ -89,13 +100,13 @@ var (
 	le         = binary.LittleEndian
 )
 
-// unframe returns the content of a block that was read at an offset.
-func unframe(block []byte, at int64) ([]byte, error) {
+// unframe returns the content of a block that was read at an offset, and whether that is still to be decompressed.
+func unframe(block []byte, at int64) (content []byte, compressed bool, err error) {
 	end := len(block) - crc32.Size
 	if end < lengthBytes || le.Uint32(block[end:]) != crc32.Checksum(block[:end], castagnoli) {
-		return nil, badBlock(at)
+		return nil, false, badBlock(at)
 	}
-	return block[lengthBytes:end], nil
+	return block[lengthBytes:end], le.Uint32(block)&compressedBit != 0, nil
 }
 
 func badBlock(at int64) error {
@@ -109,21 +120,30 @@ func (t *Table) read(b []byte, at int64) error {
 	return nil
 }
 
-// load reads the content of the block between two offsets into new memory.
-func (t *Table) load(at, end int64) ([]byte, error) {
+// load reads the content of the block between two offsets into new memory. Largest is as in Reader.
+func (t *Table) load(at, end, largest int64) ([]byte, error) {
 	block := make([]byte, end-at)
 	if err := t.read(block, at); err != nil {
 		return nil, err
 	}
-	return unframe(block, at)
+	content, compressed, err := unframe(block, at)
+	if compressed {
+		return decompress(nil, content, at, largest)
+	}
+	return content, err
 }
 
 // rows returns the content of a block of rows, through the cache.
-func (t *Table) rows(at, end int64) (content []byte, err error) {
-	if content = t.Cache.get(t, at); content == nil {
-		if content, err = t.load(at, end); err == nil {
-			t.Cache.put(t, at, content, rowLives)
-		}
+func (t *Table) rows(at, end, largest int64) ([]byte, error) {
+	content := t.Cache.get(t, at)
+	if largest != 0 && int64(len(content)) > largest {
+		return nil, ErrLarge
+	} else if content != nil {
+		return content, nil
+	}
+	content, err := t.load(at, end, largest)
+	if err == nil {
+		t.Cache.put(t, at, content, rowBlock)
 	}
 	return content, err
 }
@@ -134,7 +154,7 @@ func (t *Table) index(part int) (index, error) {
 	if content := t.Cache.get(t, p.Index); content != nil {
 		return content, nil
 	}
-	content, err := t.load(p.Index, p.End)
+	content, err := t.load(p.Index, p.End, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -147,13 +167,14 @@ func (t *Table) keepIndex(part int, x index) error {
 	if !x.covers(at - t.start(part)) {
 		return badBlock(at)
 	}
-	t.Cache.put(t, at, x, indexLives)
+	t.Cache.put(t, at, x, guideBlock)
 	return nil
 }
 
-// Forget takes the table's indexes out of the cache, where they would long outlast it.
+// Forget takes the table's indexes and filters out of the cache, where they would long outlast it.
 func (t *Table) Forget() {
 	for _, p := range t.Parts {
 		t.Cache.forget(t, p.Index)
 	}
+	t.forgetFilters()
 }

@@ -109,10 +109,10 @@ func TestStacksReadAsTheirRowsDoHereAndAfterAMove(t *testing.T) {
 		cache := NewCache([]int64{0, 300 << 10, 1 << 30}[seed/3])
 		all := model{}
 		var stack Stack
-		writers := []*Writer{NewWriter(&memFile{}, WholeKeys, cache), NewWriter(&memFile{}, SharedPrefixes, cache)}
+		writers := []*Writer{NewWriter(&memFile{}, WholeKeys, cache), NewWriter(&memFile{}, SharedPrefixes, cache), NewWriter(&memFile{}, Compressed, cache)}
 		for _, count := range []int{9000, 0, 1, 4000, 30, 300} {
 			m := drawRows(random, count, tags)
-			stack = append(write(t, writers[random.IntN(2)], m), stack...)
+			stack = append(write(t, writers[random.IntN(len(writers))], m), stack...)
 			maps.Copy(all, m)
 		}
 		all.check(t, random, stack, tags)
@@ -126,7 +126,7 @@ func TestStacksReadAsTheirRowsDoHereAndAfterAMove(t *testing.T) {
 			must(t, writeErr, readErr, err)
 			moved = append(moved, arrived)
 		}
-		if all.check(t, random, moved, tags); cache.used > cache.limit || receiver.Size() != stack.Size() {
+		if all.check(t, random, moved, tags); cache.used[rowBlock]+cache.used[guideBlock] > cache.limit || receiver.Size() != stack.Size() {
 			t.Fatalf("the cache has %d of %d bytes, and %d of %d arrived", cache.used, cache.limit, receiver.Size(), stack.Size())
 		}
 	}
@@ -198,7 +198,7 @@ func members(hashes int) model {
 
 func TestSmallMembersShareTheirPrefix(t *testing.T) {
 	m := members(20)
-	whole, shared := write(t, NewWriter(&memFile{}, WholeKeys, nil), m).Size(), write(t, NewWriter(&memFile{}, Newest, nil), m).Size()
+	whole, shared := write(t, NewWriter(&memFile{}, WholeKeys, nil), m).Size(), write(t, NewWriter(&memFile{}, SharedPrefixes, nil), m).Size()
 	if t.Logf("%d bytes, against %d", shared, whole); float64(whole) < 2.5*float64(shared) {
 		t.Error("that is not two and a half times smaller")
 	}
@@ -214,7 +214,7 @@ func TestLongKeysThatDifferAtTheirEndsStayOutOfTheLayout(t *testing.T) {
 			m[string(long(n))] = fmt.Appendf(make([]byte, c.value), "%d", n)
 		}
 		stack := write(t, NewWriter(&memFile{}, Newest, NewCache(1<<26)), m)
-		if size := len(codec.Marshal(&stack[0].Layout)); int64(size) > stack.Size()/1000 {
+		if size := len(codec.Marshal(&stack[0].Layout)); int64(size) > (stack.Size()+stack[0].SavedBytes)/1000 {
 			t.Errorf("%+v: the layout takes %d bytes for a table of %d", c, size, stack.Size())
 		}
 		for n := range count - 4 {
@@ -242,10 +242,11 @@ func TestRowsOutOfOrderAreRefused(t *testing.T) {
 func FuzzBlocks(f *testing.F) {
 	file := &memFile{}
 	at := write(f, NewWriter(file, Newest, nil), model{"a": []byte("1"), "b": nil})[0].Parts[0].Index
-	f.Add(file.content[lengthBytes:at-4], file.content[at+lengthBytes:len(file.content)-4])
-	f.Fuzz(func(t *testing.T, first, second []byte) {
+	f.Add(file.content[lengthBytes:at-4], file.content[at+lengthBytes:len(file.content)-4], uint32(0))
+	f.Add(compressors.Get().(*compressor).compress(make([]byte, 900), nil), file.content[at+lengthBytes:len(file.content)-4], uint32(compressedBit))
+	f.Fuzz(func(t *testing.T, first, second []byte, flags uint32) {
 		w := NewWriter(&memFile{}, Newest, nil)
-		must(t, w.writeBlock(first, nil), w.writeBlock(second, nil))
+		must(t, w.writeBlock(first, nil, flags&compressedBit), w.writeBlock(second, nil, 0))
 		part := Part{Index: int64(len(first) + frameBytes), End: w.Size()}
 		stack := Stack{{Layout: Layout{Parts: []Part{part}, SharedPrefixes: true}, File: w.file}}
 		_, getting := stack.Get([]byte("a"))

@@ -14,9 +14,13 @@ const (
 	blockBytes = 8 << 10
 	// blockRows is the most rows in a block, since a lookup goes through them one by one.
 	blockRows = 256
-	// A part ends once its index has indexBytes, or its blocks partBytes.
-	indexBytes = 4 << 10
-	partBytes  = 4 << 20
+	// A part ends once its index has indexBytes, or its blocks partBytes. From Compressed on, a filter that
+	// has indexBytes itself is no part of the index, and ends the part at mostFilterBytes.
+	indexBytes      = 4 << 10
+	partBytes       = 4 << 20
+	mostFilterBytes = 60 << 10
+	// partSlack keeps the last entry from taking an index into the allocator's next size.
+	partSlack = 64
 )
 
 // File is where a Writer puts tables. What is written need be readable only
@@ -59,7 +63,8 @@ func (w *Writer) Add(key, value []byte) error {
 		return errors.New("a row is out of order")
 	}
 	if w.table == nil {
-		w.table = &Table{Layout: Layout{SharedPrefixes: w.format >= SharedPrefixes}, File: w.file, Offset: w.size, Cache: w.cache}
+		layout := Layout{SharedPrefixes: w.format >= SharedPrefixes, Compressed: w.format >= Compressed}
+		w.table = &Table{Layout: layout, File: w.file, Offset: w.size, Cache: w.cache}
 	}
 	size := len(key) + len(value)
 	if w.format != WholeKeys {
@@ -111,31 +116,60 @@ func (w *Writer) beginBlock(key []byte) {
 func (w *Writer) endBlock(tail []byte) error {
 	head := w.block
 	w.block, w.rows = w.block[:0], 0
-	if err := w.writeBlock(head, tail); err != nil {
+	if err := w.writeRows(head, tail); err != nil {
 		return err
 	}
 	inPart := w.size - w.table.Offset - w.table.start(len(w.table.Parts)-1)
-	if w.index.endBlock(inPart); w.index.size() < indexBytes && inPart < partBytes {
+	w.index.endBlock(inPart)
+	full := w.index.bareBytes()+w.index.filterBytes() >= indexBytes
+	if w.format >= Compressed {
+		full = w.index.bareBytes() >= indexBytes-partSlack || w.index.filterBytes() >= mostFilterBytes
+	}
+	if !full && inPart < partBytes {
 		return nil
 	}
 	return w.endPart()
 }
 
+// writeRows writes a block of rows that is in two pieces, compressed if that is worth it.
+func (w *Writer) writeRows(head, tail []byte) error {
+	if w.format >= Compressed && mayShrink(head, tail) {
+		c := compressors.Get().(*compressor)
+		defer compressors.Put(c)
+		frame := c.compress(head, tail)
+		if frame != nil {
+			w.table.SavedBytes += int64(len(head) + len(tail) - len(frame))
+			return w.writeBlock(frame, nil, compressedBit)
+		}
+	}
+	return w.writeBlock(head, tail, 0)
+}
+
 func (w *Writer) endPart() error {
 	t, part := w.table, len(w.table.Parts)-1
-	x := w.index.finish(make([]byte, 0, w.index.size()))
+	apart := w.format >= Compressed && w.index.filterBytes() >= indexBytes
+	x, f := w.index.finish(apart)
+	if apart {
+		t.FilterBytes += int64(len(f))
+		if err := w.writeBlock(nil, f, 0); err != nil {
+			return err
+		}
+	}
 	t.Parts[part].Index, w.partOpen = w.size-t.Offset, false
-	if err := w.writeBlock(nil, x); err != nil {
+	if err := w.writeBlock(nil, x, 0); err != nil {
 		return err
 	}
 	t.Parts[part].End = w.size - t.Offset
+	if apart {
+		t.keepFilter(part, f)
+	}
 	return t.keepIndex(part, x)
 }
 
-// writeBlock frames a content that is in two pieces.
-func (w *Writer) writeBlock(head, tail []byte) error {
+// writeBlock frames a content that is in two pieces. The flags go into its length.
+func (w *Writer) writeBlock(head, tail []byte, flags uint32) error {
 	length, check := w.frame[:lengthBytes], w.frame[lengthBytes:]
-	le.PutUint32(length, uint32(len(head)+len(tail)))
+	le.PutUint32(length, uint32(len(head)+len(tail))|flags)
 	sum := uint32(0)
 	for _, piece := range [...][]byte{length, head, tail} {
 		if err := w.write(piece); err != nil {
@@ -164,6 +198,9 @@ func (w *Writer) End(dst Stack) (Stack, error) {
 	}
 	if err == nil && w.partOpen {
 		err = w.endPart()
+	}
+	if !w.table.Filtered() {
+		w.table.forgetFilters() // those of its first parts, when it was still small
 	}
 	dst, w.table, w.last = append(dst, w.table), nil, w.last[:0]
 	return dst, err
