@@ -1,4 +1,4 @@
-# The last voter trimmed the log that its spare copy needed (open in part)
+# The last voter trimmed the log that its spare copy needed
 
 **Found by** `TestTheSecondCopyBecomesTheSpare` under other deals of the network's delays. It failed in 5 of 12, which is about one fleet in 75.
 
@@ -21,12 +21,26 @@ Another deal of the delays then showed an older bug. An order that came during t
 
 **Test.** `TestTheSecondCopyOutlastsASlowHandover`, with two planted bugs. The refusal showed only with `-timing 2`.
 
-## What is left
+## Both copies end as members
 
-If both copies end as members, before the planner has dropped either, one is deleted and fetched again as the spare. They must end within about 0.1 s of each other, or the leader must be held up meanwhile.
-`TestOpenBugASecondCopyThatEndsAsAMemberIsThrownAway` shows it in 12 deals of 12.
+If both copies ended before the planner had dropped either, one was deleted and fetched again as the spare. They had to end within about 0.1 s of each other, or the leader had to be held up meanwhile.
+
+**Fix.** In the only pool that stays, a removed replica is not deleted. It becomes a salvaged copy where it is (`dispose` in `replica/removal.go`), which goes by the rules of any other: it follows the voter's log, gives up its room, and is deleted once no spare is needed.
+
+There were two more causes, each of which hid behind the last:
+
+| With | Deals of the held-up leader that lost writes | Cause of the rest |
+|---|--:|---|
+| Nothing | 12 of 12 | |
+| The replica turned into the spare | 7 of 16 | The order for the spare comes in the same frame as the removal, and is read first. The member refused it, so the voter turned to a third machine |
+| And a dropped member that does not refuse | 7 of 16 | The new voter had trimmed its pledged entries before any append told it to keep them. It then led, and its log began one entry after the other copy's end |
+| And a new member that keeps its pledged entries until its leader speaks | 0 of 24 | |
+
+At first a member kept from refusing only while it had a leader. One fleet in 120 then still lost writes, where the copy was stored 2 ms before its removal. None of 300 does now, with copies that end within 0.15 s of each other.
 
 | Option | Result |
 |---|---|
-| Turn the removed replica into the spare in place ([patch](follower-trims-the-spares-log.patch)) | It mends 4 deals of 8. In the one other that I read, the leader had ordered a third machine. It needs more special cases |
-| Never drop the second copy while only its pool stays, so that it is the spare | Not built. It would delete the hand-over from member to spare. But a leader promotes any learner in its pool's place, and a member does not give up its room as a spare does |
+| Turn the replica into the spare when the order comes | It mended 4 deals of 8, and had to keep the removed replica until then |
+| Never drop the second copy while only its pool stays | Not built. A leader promotes any learner in its pool's place. A standby in its voter's pool would not be promoted, and gives up its room, so it might replace spare copies altogether. That changes the planner's rules for standbys |
+
+**Test.** `TestASecondCopyThatEndsAsAMemberBecomesTheSpare`, with a planted bug, and `TestCopiesThatEndTogetherLeaveASpare`.

@@ -24,6 +24,8 @@ func TestSpareCopyMutants(t *testing.T) {
 			edit{"core/replica/removal.go", "r.rescue.NeedsSpare()", "lone"}},
 		"the second copy is thrown away": {simulated("TestTheSecondCopyBecomesTheSpare", "a saved write died"),
 			edit{"core/replica/apply.go", "r.rescue.OnMemberDropped(m.Node)", ""}},
+		"a second copy that ends as a member is deleted": {simulated("TestASecondCopyThatEndsAsAMemberBecomesTheSpare", "a saved write died"),
+			edit{"core/replica/removal.go", "if !whole || !r.rescue.MayBecomeSpare() {", "if !whole || true {"}},
 		"no spare copy goes to another cell": {simulated("TestASpareCopyGoesToAnotherCell", "has no spare copy"),
 			edit{"core/node/guests.go", "return seeking ||", "return (seeking && false) ||"}},
 		"a spare copy is sent no log": {simulated("TestASpareCopyHasTheLastWritesAtTheDeadline", "a saved write died"),

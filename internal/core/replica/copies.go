@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/replica/rescue"
 )
 
 // This file is what a node asks about salvaged and spare copies. Package rescue makes them.
@@ -17,13 +18,18 @@ func SpareOf(r *Replica) (node cluster.NodeID, seeking bool) { return r.rescue.S
 func (r *Replica) KnowsDoomed(node cluster.NodeID) bool { return r.host.rescues.KnowsDoomed(node) }
 
 // Covers reports whether a replica makes a salvaged copy needless, or soon will.
-// One that is still being stored passes for now, since a refusal would turn the sender to another machine.
+// A refusal would turn the sender to another machine. So a replica that is still being stored passes for now,
+// and so does a member that is ordered to be the spare: it has been dropped, and becomes the spare once it hears that.
 func Covers(h *Host, order *wire.Fetch) bool {
 	r := h.replicas[order.Shard]
-	if r != nil && r.phase == storing {
+	if r == nil {
+		return false
+	}
+	unaware := r.parting == nil && !r.state.Config.Removed(r.ID())
+	if r.phase == storing || (rescue.OrdersSpare(order) && unaware && r.rescue.MayBecomeSpare()) {
 		return true
 	}
-	return r != nil && (!r.log.end().Before(order.End) || r.rescue.FollowsLeader(order)) && !r.Unreadable()
+	return (!r.log.end().Before(order.End) || r.rescue.FollowsLeader(order)) && !r.Unreadable()
 }
 
 // SpareBytes returns the bytes in a host's spare copies. A replica without a leader is always awake.

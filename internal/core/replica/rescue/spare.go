@@ -69,6 +69,12 @@ func (n *Node) onlyPoolThatStays(pool cluster.PoolID) bool {
 	return !slices.ContainsFunc(n.roster.Known(), func(p *roster.Peer) bool { return keeps(p) && p.Pool != pool })
 }
 
+// MayBecomeSpare reports whether a member, once it is removed, is worth keeping as the spare: its machine stays, and no other pool does.
+func (s *Shard) MayBecomeSpare() bool {
+	n := s.node
+	return s.group.Self() != cluster.Salvaged && keeps(n.self()) && n.onlyPoolThatStays(n.self().Pool)
+}
+
 // OnMemberDropped takes in that the member on a node has left the configuration.
 func (s *Shard) OnMemberDropped(node cluster.NodeID) {
 	n := s.node
