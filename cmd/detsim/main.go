@@ -38,6 +38,7 @@ func main() {
 	flag.Uint64Var(&options.Timing, "timing", 0, "play the same faults with another deal of the delays")
 	flag.BoolVar(&options.Upgrade, "upgrade", false, "begin on the last release's format, and end the upgrade among the faults")
 	flag.BoolVar(&options.Feed, "feed", false, "ship the feed of changes meanwhile, and rebuild every shard from it")
+	flag.BoolVar(&options.Deep, "deep", false, "send long pipelines on shared keys, and judge the order of all their writes")
 	step := flag.Uint64("step", 1, "run every so many seeds: 8 from seed 8 gives only sieges")
 	until := flag.String("until", "", "end a sweep once a check with this text in its name has failed")
 	var storms stormFlags

@@ -22,6 +22,8 @@ type group struct {
 	db     command.DB
 	// lists says that its keys are lists, and not strings.
 	lists bool
+	// deep says that its calls are those of deep.go.
+	deep  bool
 	calls []*crossCall
 	// earlyBy is the world's.
 	earlyBy time.Duration
@@ -212,6 +214,9 @@ func (w *world) drawCrossCall(g *group, how wrapping) *crossCall {
 
 // drawPipeline returns calls to send together. Half the time that is only one.
 func (w *world) drawPipeline(g *group) (calls []*crossCall) {
+	if g.deep {
+		return w.drawDeepPipeline(g)
+	}
 	if w.chance(0.5) {
 		return []*crossCall{w.drawCrossCall(g, pick(w, alone, alone, inMulti, inMulti, inScript))}
 	}

@@ -29,11 +29,13 @@ const (
 
 // crossTraffic is the side of the clients that use several keys at once.
 type crossTraffic struct {
-	// The last of the groups is in use.
+	// The last of the groups is in use, and so is the first if it is deep.
 	groups  []*group
 	clients []*pipeliner
 	// watched has each key that a WATCH was sent for.
 	watched []groupKey
+	// deep is Options.Deep.
+	deep bool
 }
 
 type groupKey struct {
@@ -150,7 +152,7 @@ func (w *world) currentGroup() *group {
 				unknown++
 			}
 		}
-		if calls <= groupCalls && unknown <= groupUnknowns {
+		if !g.deep && calls <= groupCalls && unknown <= groupUnknowns {
 			return g
 		}
 	}
@@ -161,7 +163,10 @@ func (w *world) currentGroup() *group {
 
 func (w *world) sendAny(c *pipeliner, then func()) {
 	g := w.currentGroup()
-	if w.chance(0.15) {
+	if w.cross.deep && w.chance(0.7) {
+		g = w.currentDeepGroup()
+	}
+	if !g.deep && w.chance(0.15) {
 		w.watchAndSend(c, g, then)
 		return
 	}
@@ -403,6 +408,10 @@ func (w *world) forgetGroupsIn(shard cluster.ShardID) {
 }
 
 func (g *group) check() {
+	if g.deep {
+		g.checkAppends()
+		return
+	}
 	switch g.serializable(check.Never) {
 	case check.Linearizable:
 		return
