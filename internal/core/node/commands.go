@@ -19,11 +19,11 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		}
 	case *wire.StatusQuery:
 		if n.planning.planner != nil {
-			n.planning.askers.add(from, n.now.Mono)
+			n.planning.askers.add(asker{from, c.Brief}, n.now.Mono)
 			return
 		}
 		if n.send(from, n.describe()); c.Relay {
-			n.planning.askers.add(from, n.now.Mono)
+			n.planning.askers.add(asker{from, c.Brief}, n.now.Mono)
 			n.send(n.reporting.to, &wire.StatusQuery{})
 		}
 	case *wire.Usage:

@@ -13,6 +13,9 @@ import (
 const (
 	// statusHold is the longest that a status waits for a report that the planner lacks.
 	statusHold = 600 * time.Millisecond
+	// restPerShard is the planner's rest after a status, for each shard: about fifty times what its pass took.
+	// So however many ask, a cell of 12,500 shards makes three a second.
+	restPerShard = 25 * time.Microsecond
 	// maxAskers bounds those who wait. Others ask again.
 	maxAskers = 1024
 )
@@ -20,35 +23,58 @@ const (
 // askers are those who wait for a status. They are answered at the end of a step, after any
 // reports that came with their questions, and all from one pass over the shards.
 type askers struct {
-	ids   []cluster.NodeID
-	since time.Duration
+	waiting []asker
+	// since is when the first began to wait, and restUntil when the planner may make its next pass.
+	since, restUntil time.Duration
 }
 
-func (a *askers) add(id cluster.NodeID, now time.Duration) {
-	if len(a.ids) == 0 {
+type asker struct {
+	id    cluster.NodeID
+	brief bool
+}
+
+func (a *askers) add(who asker, now time.Duration) {
+	if len(a.waiting) == 0 {
 		a.since = now
 	}
-	if len(a.ids) < maxAskers && !slices.Contains(a.ids, id) {
-		a.ids = append(a.ids, id)
+	if len(a.waiting) < maxAskers && !slices.Contains(a.waiting, who) {
+		a.waiting = append(a.waiting, who)
 	}
 }
 
 func (n *Node) answerAskers() {
 	a := &n.planning.askers
-	if len(a.ids) == 0 || n.planning.planner == nil {
+	if len(a.waiting) == 0 || n.planning.planner == nil || n.now.Mono < a.restUntil {
 		return
 	}
 	if p := n.currentPlanner(); p.Informed() || n.now.Mono-a.since >= statusHold {
-		a.answer(n, n.status(p))
+		status := n.status(p)
+		a.restUntil = n.now.Mono + time.Duration(status.Shards.Total)*restPerShard
+		a.answer(n, status)
 	}
 }
 
 func (a *askers) answer(n *Node, status *wire.CellStatus) {
-	ids := a.ids
-	a.ids = nil // this node may be one of them
-	for _, id := range ids {
-		n.send(id, status)
+	waiting := a.waiting
+	a.waiting = nil // this node may be one of them
+	for _, who := range waiting {
+		if who.brief {
+			n.send(who.id, briefStatus(status, who.id))
+		} else {
+			n.send(who.id, status)
+		}
 	}
+}
+
+// briefStatus returns the part of a status that a starting node goes by.
+func briefStatus(status *wire.CellStatus, to cluster.NodeID) *wire.CellStatus {
+	brief := &wire.CellStatus{Cell: status.Cell, Planner: status.Planner, Shards: status.Shards, Healthy: status.Healthy}
+	brief.Troubles = status.Troubles[:min(len(status.Troubles), 1)]
+	row := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == to })
+	if row >= 0 {
+		brief.Machines = status.Machines[row : row+1]
+	}
+	return brief
 }
 
 // status is the planner's, with the cell's hotspots, and with deadlines as dates.

@@ -45,6 +45,11 @@ func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) openi
 
 func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
 
+// suits reports whether a group's pool is free, and its machines are of the kind that the opening takes.
+func (o *opening) suits(g *group) bool {
+	return !o.all.hasPool(g.pool) && (!o.routine() || g.onDemand == o.anchor)
+}
+
 func (o *opening) asVoter(m *machine) int { return o.voters.crowding(m.group.site) }
 
 func (o *opening) order(to *machine, replaces cluster.ReplicaID) order {
@@ -74,7 +79,7 @@ func (p *Planner) bestDestination(s *shard, o *opening, avoided []*machine) *mac
 func bestAmong(p *Planner, groups []*group, s *shard, o *opening, avoided []*machine) (best *machine) {
 	var bestRank rank
 	for _, g := range groups {
-		if o.all.hasPool(g.pool) || (o.routine() && g.onDemand != o.anchor) {
+		if !o.suits(g) {
 			continue
 		}
 		r, misses := p.rank(g, s, o)

@@ -111,7 +111,7 @@ func (h *handover) export(t *wire.Tidings) {
 	for n := len(p.shards); n > 0 && len(offers) > 0; n-- {
 		h.exported++
 		s := p.shards[h.exported%len(p.shards)]
-		goes := s.home == t.Cell && s.atRest() && p.pacing.credit >= 1
+		goes := s.home == t.Cell && s.atRest() && p.pacing.moves.credit >= 1
 		if !goes || !s.orderable() || p.forked(s) || p.mayBeForked(s) || len(s.nodes) == cluster.MaxMembers || s.onItsWay() {
 			continue
 		}

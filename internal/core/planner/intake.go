@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type intake struct {
 	willing, takers []*machine
 	// rate is the sum of the takers' links, and inbound the weight of the repairs on their way. Without takers they are the others'.
 	rate, inbound float64
+	// lightest is the least weight of a taker.
+	lightest int64
 }
 
 // candidates leaves hinted and leaving machines to repairs.
@@ -53,7 +56,7 @@ func (f *fleet) survey() {
 }
 
 func (f *fleet) surveyGroup(g *group) {
-	g.intake = intake{willing: g.willing[:0]}
+	g.intake = intake{willing: g.willing[:0], lightest: math.MaxInt64}
 	steady := 0
 	for _, m := range g.machines {
 		if f.willing(m) {
@@ -64,6 +67,9 @@ func (f *fleet) surveyGroup(g *group) {
 		return cmp.Or(cmp.Compare(b.Horizon(), a.Horizon()), cmp.Compare(a.resort(), b.resort()), cmp.Compare(a.burden(), b.burden()))
 	})
 	g.takers = g.willing[:steady]
+	for _, m := range g.takers {
+		g.lightest = min(g.lightest, m.weight)
+	}
 	for _, m := range g.willing[:cmp.Or(steady, len(g.willing))] {
 		g.rate, g.inbound = g.rate+m.rate(), g.inbound+repairsTo(m)
 	}

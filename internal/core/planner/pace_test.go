@@ -1,8 +1,11 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 func TestRepairsWithoutNoticeMakeUpForLostTime(t *testing.T) {
@@ -43,4 +46,21 @@ func TestPromotionsSlowDownWhileTheCellHasQueues(t *testing.T) {
 	if took := m.heal(time.Minute); took < slowestPromotions || took > 9*time.Second {
 		t.Errorf("five voters took %v", took)
 	}
+}
+
+// In a cell with queues, promotions take most of the time until repairs are due.
+func TestRepairsDoNotWaitForPromotions(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, forty.with(func(l *layout) { l.standbys, l.shards, l.bytes, l.linkRate = true, 999, 10*mb, 100*mbit }))
+	m.run(deadAfter)
+	for i, s := range m.sets {
+		if i%4 == 0 {
+			s.config = s.config.Next()
+			s.config.Members = slices.DeleteFunc(s.config.Members, func(m cluster.Member) bool { return m.Standby })
+		}
+	}
+	m.takeOver()
+	m.planner.SetDelays(0, 10*queuedTrip)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	atMost(t, "time to five copies", m.heal(time.Minute), 20*time.Second)
 }

@@ -139,13 +139,24 @@ func (q *queue) count(t ticket, sign int) {
 	}
 }
 
-// release serves the head of the queue, down to some class. So that shards which are stuck there leave
-// no link idle, it then serves a stretch further back, a different one each time.
+// release serves the queue down to some class. Promotions need no link and have their own pace,
+// so they pass the repairs that must wait. No later class passes them.
 func (p *Planner) release(last class) {
-	q := &p.queue
 	for last >= refining && p.heldBack(last) {
 		last--
 	}
+	if p.queue.due[promotion] == 0 {
+		p.serveDownTo(last)
+		return
+	}
+	p.serveDownTo(repair)
+	p.serve(ticket{class: promotion, Urgency: wire.Urgency{Safe: -1}}, promotion)
+}
+
+// serveDownTo serves the head of the queue. So that shards which are stuck there leave
+// no link idle, it then serves a stretch further back, a different one each time.
+func (p *Planner) serveDownTo(last class) {
+	q := &p.queue
 	if headEnd := p.serve(ticket{}, last); headEnd.class != none {
 		if q.resume.class == none || q.resume.before(headEnd) || q.resume.class > last {
 			q.resume = headEnd
@@ -172,7 +183,7 @@ func (p *Planner) serve(from ticket, last class) (after ticket) {
 			continue // see moveLeaders
 		}
 		inBatch := t.class == promotion && t.batch == previous.batch
-		inPace := p.pacing.credit >= 1 && float64(len(q.sent)) < changesPerMachine*float64(len(p.fleet.machines))
+		inPace := p.pacing.allowanceOf(t.class).credit >= 1 && float64(len(q.sent)) < changesPerMachine*float64(len(p.fleet.machines))
 		if len(p.out) >= orderBudget || (t.class != rescue && !inBatch && !inPace) {
 			return ticket{}
 		}
@@ -216,8 +227,9 @@ func (p *Planner) send(s *shard, next step) {
 	}
 	o := next.order
 	o.at = p.now
-	if next.class != leadership && (next.class != rescue || p.pacing.credit >= 1) {
-		p.pacing.credit--
+	allowed := p.pacing.allowanceOf(next.class)
+	if next.class != leadership && (next.class != rescue || allowed.credit >= 1) {
+		allowed.credit--
 	}
 	p.update(s, func() { s.order = o })
 	p.decide(s)

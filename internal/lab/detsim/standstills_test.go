@@ -20,6 +20,9 @@ func TestAPlannerThatKeepsStandingStillStepsBack(t *testing.T) {
 				t.Fatalf("after %d standstills it plans: %t", standstills, plans)
 			}
 		}
+		if w.pass(9 * time.Minute); w.plannerOf(0) == first {
+			t.Error("it has taken the planning back within the time of a wave")
+		}
 		if w.pass(time.Minute); w.plannerOf(0) != first {
 			t.Error("it has run steadily since, and does not plan")
 		}
