@@ -31,7 +31,7 @@ type client struct {
 	socket net.Conn
 	meter  meter
 	stream net.Conn // the meter, or TLS over it
-	// polled is the socket if it can be used without waiting, which TLS does not allow. Due means that the crew has it queued.
+	// polled is the socket if it can be used without waiting. Due means that the crew has it queued.
 	polled *poller.Conn
 	due    atomic.Bool
 	// writeBegan is when the write under way did, or zero.
@@ -67,9 +67,8 @@ func newClient(s *server, id int64, socket net.Conn) *client {
 		c.stream, c.meter.records = tls.Server(c.stream, s.TLS), &records{}
 	}
 	c.conn = s.shared.Open(id, c)
-	if polled, ok := socket.(*poller.Conn); ok && poller.Notifies && s.TLS == nil {
-		c.polled, c.meter.polled = polled, polled
-		polled.OnInput(func() { s.crew.add(c) })
+	if polled, ok := socket.(*poller.Conn); ok && poller.Notifies {
+		c.polled = polled
 	} else {
 		c.reads, c.output = make(chan conn.Read, 1), make(chan struct{}, 1)
 	}
@@ -156,7 +155,10 @@ func (c *client) carryOut(state conn.State) (wrote bool) {
 func (c *client) wantRead(read conn.Read) {
 	if c.polled == nil {
 		c.reads <- read
-	} else if c.wanted = read; c.polled.HasInput() {
+		return
+	}
+	c.wanted = read
+	if c.inCrew() && c.meter.hasInput() {
 		c.server.crew.add(c)
 	}
 }
@@ -232,7 +234,7 @@ func (c *client) Addresses() (remote, local string) {
 func (c *client) start() {
 	_ = transport.LimitUnsent(c.socket, writeBytes) // on failure, so will the first read
 	if c.polled != nil {
-		c.tick()
+		c.startPolled()
 		return
 	}
 	go func() {
@@ -335,14 +337,17 @@ func (c *client) writeReplies() {
 		c.writerWaits.Store(false)
 		var out []byte
 		c.do(func() { out, done = c.conn.Output(), c.done })
-		c.writeAll(out, 0)
+		c.writeAll(out, nil, out)
 	}
 }
 
-// writeAll writes some output from a place on, and then any more that the connection has.
-func (c *client) writeAll(out []byte, from int) {
-	for ; out != nil; from = 0 {
-		err := c.write(out[from:])
+// writeAll finishes some output, of which sealed bytes are left and then a rest. It goes on with any more that the connection has.
+func (c *client) writeAll(out, sealed, rest []byte) {
+	for ; out != nil; sealed, rest = nil, out {
+		err := c.writeTo(c.socket, sealed)
+		if err == nil {
+			err = c.write(rest)
+		}
 		if err != nil {
 			c.server.Log.Debug("dropping a client", "addr", c.socket.RemoteAddr(), "error", err)
 		}
@@ -364,6 +369,23 @@ func (c *client) drop() bool {
 }
 
 func (c *client) write(out []byte) error {
+	if c.polled == nil {
+		return c.writeTo(c.stream, out)
+	}
+	for chunk := range slices.Chunk(out, writeBytes) {
+		c.turn.Lock()
+		sealed, buffer, err := c.seal(chunk)
+		c.turn.Unlock()
+		err = cmp.Or(err, c.writeTo(c.socket, sealed))
+		release(buffer)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *client) writeTo(to io.Writer, out []byte) error {
 	for chunk := range slices.Chunk(out, writeBytes) {
 		// Moving the deadline for every reply costs a thirtieth of the gateway.
 		if time.Until(c.writeDeadline) < conn.ClientTimeout {
@@ -373,7 +395,7 @@ func (c *client) write(out []byte) error {
 			}
 		}
 		c.writeBegan.Store(int64(c.server.Mono()))
-		_, err := c.stream.Write(chunk)
+		_, err := to.Write(chunk)
 		if c.writeBegan.Store(0); err != nil {
 			return err
 		}

@@ -1,7 +1,38 @@
 package gateway
 
+import (
+	"bytes"
+	"crypto/tls"
+)
+
 // The crew reads a polled client's socket, and whoever has its turn writes it. A goroutine is started
 // only for what must wait: a write that the socket did not take whole, and the end.
+
+// startPolled is client.start for a polled one.
+func (c *client) startPolled() {
+	secure, secured := c.stream.(*tls.Conn)
+	if secured {
+		c.tick()
+		go c.shakeHands(secure)
+		return
+	}
+	c.do(func() {
+		c.joinCrew()
+		c.conn.Handle()
+	})
+}
+
+// joinCrew needs the turn.
+func (c *client) joinCrew() {
+	c.meter.polled = c.polled
+	c.polled.OnInput(func() { c.server.crew.add(c) })
+	if c.wanted.Space != nil {
+		c.server.crew.add(c)
+	}
+}
+
+// inCrew is false during a handshake. It needs the turn.
+func (c *client) inCrew() bool { return c.meter.polled != nil }
 
 // serveRound reads the clients that have input, and then gives each a turn.
 func (s *server) serveRound(round []*client) {
@@ -27,12 +58,9 @@ func (s *server) serveRound(round []*client) {
 
 // tryRead makes the read that the connection wants, if there is any input.
 func (c *client) tryRead() (in input) {
-	if !c.polled.HasInput() {
-		return in
-	}
 	c.turn.Lock()
 	defer c.turn.Unlock()
-	if c.wanted.Space != nil {
+	if c.wanted.Space != nil && c.inCrew() && c.meter.hasInput() {
 		if in = c.read(c.wanted); in.n > 0 || in.err != nil {
 			c.wanted.Space = nil
 		}
@@ -43,8 +71,23 @@ func (c *client) tryRead() (in input) {
 // tryWrite reports whether the socket has taken all the output. A goroutine gets what it has not, and any error.
 func (c *client) tryWrite() bool {
 	out := c.conn.Output()
-	if n, _ := c.polled.TryWrite(out); n < len(out) {
-		go c.writeAll(out, n)
+	if c.server.TLS != nil && len(out) > writeBytes {
+		go c.writeAll(out, nil, out)
+		return false
+	}
+	sealed, buffer, err := c.seal(out)
+	defer release(buffer)
+	if err != nil {
+		go c.writeAll(out, nil, out) // which meets the same error
+		return false
+	}
+	n, _ := c.polled.TryWrite(sealed)
+	if n < len(sealed) {
+		left := sealed[n:]
+		if buffer != nil {
+			left = bytes.Clone(left)
+		}
+		go c.writeAll(out, left, nil)
 		return false
 	}
 	c.conn.Wrote(out)
@@ -55,5 +98,6 @@ func (c *client) tryWrite() bool {
 func (c *client) leaveCrew() {
 	c.polled.OnInput(nil)
 	c.wanted.Space = nil
+	c.meter.keeping = false // TLS may wait to write its end
 	go c.end(c.discardInput)
 }
