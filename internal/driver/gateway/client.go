@@ -34,6 +34,7 @@ type client struct {
 	// polled is the socket if it can be used without waiting. Due means that the crew has it queued.
 	polled *poller.Conn
 	due    atomic.Bool
+	rest   rest
 	// writeBegan is when the write under way did, or zero.
 	writeBegan    atomic.Int64
 	writeDeadline time.Time
@@ -148,6 +149,9 @@ func (c *client) carryOut(state conn.State) (wrote bool) {
 	}
 	if state.Wake < c.wakeAt {
 		c.setTimer(state.Wake)
+	}
+	if c.inCrew() && c.wanted.Space != nil && !c.meter.holdsRecords() && c.conn.AtRest() {
+		c.rest.begin()
 	}
 	return false
 }
@@ -271,12 +275,14 @@ type input struct {
 	arrival conn.Arrival
 	amid    bool
 	err     error
+	// backloggedSince is zero unless the read has found a backlog that a look passed over.
+	backloggedSince time.Duration
 }
 
 func (c *client) read(wanted conn.Read) input {
 	n, arrival, err := c.meter.readFrom(c.stream, wanted.Space)
 	arrival.At = c.server.Mono()
-	return input{n, arrival, wanted.Amid, err}
+	return input{n: n, arrival: arrival, amid: wanted.Amid, err: err}
 }
 
 func (c *client) readInput() {

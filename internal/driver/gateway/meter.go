@@ -21,10 +21,9 @@ type meter struct {
 	records *records
 	// from and to are the places in the stream of the latest read that returned any, counted as the kernel does.
 	from, to atomic.Uint64
-	// burst is the bytes that have come without a gap, and flowing means that the socket had more.
-	burst   int
-	flowing bool
-	start   readStart
+	// burst is the bytes that have come without a gap, and left how many more the socket had.
+	burst, left int
+	start       readStart
 	// While it is keeping, what TLS writes is only added to kept. See secured.go.
 	keeping bool
 	kept    []byte
@@ -50,10 +49,14 @@ func (m *meter) Read(b []byte) (n int, err error) {
 		return n, err
 	}
 	m.from.Store(m.to.Add(uint64(n)) - uint64(n))
-	if !m.flowing {
+	if m.left == 0 {
 		m.burst = 0
 	}
-	m.burst, m.flowing = m.burst+n, n == len(b) && unreadBytes(m.Conn) > 0
+	m.burst += n
+	m.left = 0
+	if n == len(b) {
+		m.left = unreadBytes(m.Conn)
+	}
 	if m.records != nil {
 		m.records.pass(b[:n])
 	}
@@ -74,7 +77,7 @@ func (m *meter) Write(b []byte) (int, error) {
 
 func (m *meter) beginRead() {
 	if !m.start.begun {
-		m.start = readStart{begun: true, place: m.to.Load(), emptied: !m.flowing, cut: m.inRecord() || m.afterFullPacket()}
+		m.start = readStart{begun: true, place: m.to.Load(), emptied: m.left == 0, cut: m.inRecord() || m.afterFullPacket()}
 	}
 }
 

@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"crypto/tls"
+
+	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
 // The crew reads a polled client's socket, and whoever has its turn writes it. A goroutine is started
@@ -40,8 +42,14 @@ func (s *server) serveRound(round []*client) {
 	var spare *client
 	heard := 0
 	for i, c := range round {
-		if inputs[i] = c.tryRead(); inputs[i].n > 0 {
-			spare, heard = c.noteHeard(&inputs[i]), heard+1
+		in := &inputs[i]
+		*in = c.tryRead()
+		if in.backloggedSince != 0 {
+			c.do(func() { c.conn.BackloggedSince(in.backloggedSince) })
+		}
+		if in.n > 0 {
+			spare = c.noteHeard(in)
+			heard++
 		}
 	}
 	if heard > 0 {
@@ -60,10 +68,17 @@ func (s *server) serveRound(round []*client) {
 func (c *client) tryRead() (in input) {
 	c.turn.Lock()
 	defer c.turn.Unlock()
-	if c.wanted.Space != nil && c.inCrew() && c.meter.hasInput() {
-		if in = c.read(c.wanted); in.n > 0 || in.err != nil {
-			c.wanted.Space = nil
-		}
+	if c.wanted.Space == nil || !c.inCrew() || !c.meter.hasInput() {
+		return in
+	}
+	passedOver := c.rest.end()
+	before := c.meter.to.Load()
+	in = c.read(c.wanted)
+	if in.n > 0 || in.err != nil {
+		c.wanted.Space = nil
+	}
+	if int(c.meter.to.Load()-before)+c.meter.left >= conn.BacklogBytes {
+		in.backloggedSince = passedOver
 	}
 	return in
 }
@@ -98,6 +113,8 @@ func (c *client) tryWrite() bool {
 func (c *client) leaveCrew() {
 	c.polled.OnInput(nil)
 	c.wanted.Space = nil
-	c.meter.keeping = false // TLS may wait to write its end
+	if c.inCrew() {
+		c.meter.keeping = false // TLS may wait to write its end
+	}
 	go c.end(c.discardInput)
 }
