@@ -1,5 +1,5 @@
-// Command peers compares spotkv with etcd and Dragonboat. Run it through
-// bench/compare, which builds all three and pins this process to the load's
+// Command peers compares spotkv with etcd, Dragonboat and Valkey. Run it through
+// bench/compare, which builds the first three and pins this process to the load's
 // cores. It is a module of its own so that they stay out of spotkv's dependencies.
 package main
 
@@ -20,24 +20,26 @@ import (
 )
 
 type options struct {
-	Quick       bool        `help:"Take shorter samples."`
-	Only        []string    `enum:"spotkv,etcd,dragonboat" default:"spotkv,etcd,dragonboat" help:"Which stores to run."`
-	Measures    []string    `enum:"light,mixed,unpipelined,hot,writes,wave" default:"light,mixed,unpipelined,hot,writes,wave" help:"What to measure."`
-	Rounds      uint        `default:"1" help:"How many times to run the stores in turn. The table has the medians."`
-	WaveRate    uint        `default:"5000" help:"Operations a second during the wave."`
-	ServerCores string      `env:"SERVER_CORES" default:"0-15" help:"The cores for all servers. LOAD_CORES, by default 16-23, sets those for the load."`
-	Dir         string      `type:"existingdir" default:"/var/tmp" help:"Where to keep the stores' data during the run. It must be on a real disk."`
-	Port        int         `default:"7560" help:"The first of thirteen loopback ports."`
-	Spotkv      string      `default:"spotkv" help:"Another spotkv binary to run, such as an older commit's."`
-	Unordered   bool        `help:"Let spotkv apply a pipeline's requests on different keys in any order, as the other stores do."`
-	JSON        string      `type:"path" placeholder:"FILE" help:"Also write every round's figures to this file."`
-	Dragonboat  boat.Tuning `embed:"" prefix:"dragonboat-"`
+	Quick         bool        `help:"Take shorter samples."`
+	Only          []string    `enum:"spotkv,etcd,dragonboat,valkey" default:"spotkv,etcd,dragonboat,valkey" help:"Which stores to run. Valkey needs valkey-server on the path."`
+	Measures      []string    `enum:"light,mixed,unpipelined,hot,writes,wave" default:"light,mixed,unpipelined,hot,writes,wave" help:"What to measure."`
+	Rounds        uint        `default:"1" help:"How many times to run the stores in turn. The table has the medians."`
+	WaveRate      uint        `default:"5000" help:"Operations a second during the wave."`
+	ServerCores   string      `env:"SERVER_CORES" default:"0-15" help:"The cores for all servers. LOAD_CORES, by default 16-23, sets those for the load."`
+	Dir           string      `type:"existingdir" default:"/var/tmp" help:"Where to keep the stores' data during the run. It must be on a real disk."`
+	Port          int         `default:"7560" help:"The first of thirteen loopback ports."`
+	Spotkv        string      `default:"spotkv" help:"Another spotkv binary to run, such as an older commit's."`
+	Unordered     bool        `help:"Let spotkv apply a pipeline's requests on different keys in any order, as the other stores do."`
+	ValkeyThreads int         `default:"8" help:"Valkey's I/O threads. With 1 its pipelines are somewhat quicker, and single requests far slower."`
+	JSON          string      `type:"path" placeholder:"FILE" help:"Also write every round's figures to this file."`
+	Dragonboat    boat.Tuning `embed:"" prefix:"dragonboat-"`
 }
 
 var stores = []store{
 	{name: "spotkv", start: startSpotkv, pipelines: true, counts: true},
 	{name: "etcd", start: startEtcd},
 	{name: "dragonboat", start: startDragonboat, pipelines: true},
+	{name: "valkey", start: startValkey, pipelines: true, counts: true, oneCopy: true},
 }
 
 func main() {

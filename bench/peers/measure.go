@@ -28,6 +28,8 @@ type store struct {
 	pipelines bool
 	// counts means that the store has INCR.
 	counts bool
+	// oneCopy means that it would not outlast a wave. It shows what replication costs, and no target refers to it.
+	oneCopy bool
 }
 
 // cluster is a running store.
@@ -71,7 +73,7 @@ func (o *options) measure(ctx context.Context, s store) (*figures, error) {
 		err = o.onFresh(ctx, s, func(m *session, _ *cluster) { o.calm(m, s, &f) })
 	}
 	// The wave has a cluster of its own, or etcd would have to copy every revision that the peaks wrote.
-	if err == nil && o.wants("wave") {
+	if err == nil && o.wants("wave") && !s.oneCopy {
 		err = o.onFresh(ctx, s, func(m *session, c *cluster) { f.Wave = o.wave(m, c) })
 	}
 	return &f, err

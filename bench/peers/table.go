@@ -28,8 +28,8 @@ var rows = []row{
 	{measure: "light", name: "CPU an operation at 5,000 a second", format: "%.0f µs", less: true, figure: func(f *figures) float64 { return f.Light.ServerCPU.Seconds() * 1e6 }},
 	{measure: "wave", name: "Worst 10 s p99 in a wave, reads", format: "%.2f ms", less: true, ratio: 0.5, figure: func(f *figures) float64 { return ifRun(f.Wave, f.Wave.WorstReads) }},
 	{measure: "wave", name: "The same, writes", format: "%.2f ms", less: true, ratio: 0.5, figure: func(f *figures) float64 { return ifRun(f.Wave, f.Wave.WorstWrites) }},
-	{measure: "wave", name: "Longest wait in the wave", format: "%.0f ms", less: true, figure: func(f *figures) float64 { return f.Wave.All.Max }},
-	{measure: "wave", name: "Requests that failed in the wave", format: "%.0f", less: true, figure: func(f *figures) float64 { return float64(f.Wave.Errors) }},
+	{measure: "wave", name: "Longest wait in the wave", format: "%.0f ms", less: true, figure: func(f *figures) float64 { return ifRun(f.Wave, f.Wave.All.Max) }},
+	{measure: "wave", name: "Requests that failed in the wave", format: "%.0f", less: true, figure: func(f *figures) float64 { return ifRun(f.Wave, float64(f.Wave.Errors)) }},
 	{measure: "hot", name: "INCR on one hot key", format: "%.0f/s", limit: 20_000, figure: func(f *figures) float64 { return ifRun(f.Hot, f.Hot.HotPerSecond) }},
 	{measure: "hot", name: "p99 of the other keys meanwhile", format: "%.2f ms", less: true, limit: 10, figure: func(f *figures) float64 { return ifRun(f.Hot, f.Hot.All.P99) }},
 }
@@ -49,7 +49,7 @@ func (o *options) printTable(results map[string][]*figures) {
 	for _, s := range stores {
 		fmt.Fprint(w, "\t", s.name)
 	}
-	fmt.Fprintln(w, "\tover the better\ttarget")
+	fmt.Fprintln(w, "\tover the better with five copies\ttarget")
 	for _, r := range rows {
 		if !o.wants(r.measure) {
 			continue
@@ -59,9 +59,11 @@ func (o *options) printTable(results map[string][]*figures) {
 		for i, s := range stores {
 			figure := r.median(results[s.name])
 			fmt.Fprint(w, "\t", cell(r.format, figure))
-			if i == 0 {
+			switch {
+			case i == 0:
 				ours = figure
-			} else if math.IsNaN(better) || r.less && figure < better || !r.less && figure > better {
+			case s.oneCopy:
+			case math.IsNaN(better) || r.less && figure < better || !r.less && figure > better:
 				better = figure
 			}
 		}
