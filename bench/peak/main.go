@@ -22,7 +22,7 @@ import (
 )
 
 type options struct {
-	Loads       []load        `arg:"" help:"Each is [u]CONNECTIONSxDEPTH[r|w][@RATE]: u for unordered, r or w for all reads or writes in place of 70% reads, and a rate for an open loop."`
+	Loads       []load        `arg:"" help:"Each is [u|c|g]CONNECTIONSxDEPTH[r|w][@RATE]: u for unordered, c for the cluster port, g for callers of one Go client, r or w for all reads or writes in place of 70% reads, and a rate for an open loop."`
 	Spotkv      []string      `default:"spotkv" help:"The builds to run in turn."`
 	Rounds      int           `default:"1"`
 	Shards      int           `default:"256" help:"Zero is what the build founds a cluster with."`
@@ -54,11 +54,12 @@ func main() {
 // load is a bench.Load, and how its connections are opened.
 type load struct {
 	bench.Load
-	name      string
-	unordered bool
+	name string
+	// way is the letter before it, or empty.
+	way string
 }
 
-var loadSyntax = regexp.MustCompile(`^(u?)(\d+)x(\d+)([rw]?)(?:@(\d+))?$`)
+var loadSyntax = regexp.MustCompile(`^([ucg]?)(\d+)x(\d+)([rw]?)(?:@(\d+))?$`)
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (l *load) UnmarshalText(text []byte) error {
@@ -67,7 +68,7 @@ func (l *load) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q is no load: try 4096x1 or u32x192w", text)
 	}
 	l.name = parts[0]
-	l.unordered = parts[1] != ""
+	l.way = parts[1]
 	l.Connections, _ = strconv.Atoi(parts[2]) // Load.Validate refuses what is out of range
 	l.Pipeline, _ = strconv.Atoi(parts[3])
 	l.ReadShare = map[string]float64{"": 0.7, "r": 1, "w": 0}[parts[4]]
@@ -96,7 +97,7 @@ func (o *options) measure(ctx context.Context, build string) error {
 	defer s.stop()
 	data := bench.Standard
 	data.Keys = o.Keys
-	dial := bench.Unordered(s.dial)
+	dial := s.ways["u"]
 	b, err := bench.New(func(ctx context.Context, n int) (bench.Conn, error) { return dial(ctx, n) }, data)
 	if err != nil {
 		return err
@@ -107,10 +108,7 @@ func (o *options) measure(ctx context.Context, build string) error {
 	}
 	var figures []string
 	for _, l := range o.Loads {
-		dial = s.dial
-		if l.unordered {
-			dial = bench.Unordered(s.dial)
-		}
+		dial = s.ways[l.way]
 		l.Warmup, l.Duration = o.Warmup, o.Duration
 		m := meter{servers: s}
 		if o.Perf != "" {

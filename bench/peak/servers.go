@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/spotkv/spotkv/client"
 	"github.com/spotkv/spotkv/internal/driver/transport"
 	"github.com/spotkv/spotkv/internal/lab/bench"
 )
@@ -33,7 +34,9 @@ type servers struct {
 	// nodes and gateways are the ids of the processes that are measured.
 	nodes, gateways []int
 	seed, secret    string
-	dial            bench.Dialer
+	// ways has a dialer for each load.way.
+	ways   map[string]bench.Dialer
+	client *client.Client
 }
 
 func (o *options) start(ctx context.Context, build string) (*servers, error) {
@@ -106,17 +109,19 @@ func (s *servers) startGateways(ctx context.Context, o *options, build string) e
 		command = append(command, "--tls-cert", file, "--tls-key", file)
 		dial = (&tls.Dialer{Config: &tls.Config{RootCAs: roots}}).DialContext
 	}
-	var addrs []string
+	var addrs, clusterAddrs []string
 	for i := range o.Gateways {
-		addr := loopback(o.Port + 1 + i)
-		pid, err := s.run(ctx, "gateway ready", append(command, "--listen", addr)...)
+		addr, clusterAddr := loopback(o.Port+1+2*i), loopback(o.Port+2+2*i)
+		pid, err := s.run(ctx, "gateway ready", append(command, "--listen", addr, "--cluster-listen", clusterAddr)...)
 		if err != nil {
 			return err
 		}
 		s.gateways = append(s.gateways, pid)
 		addrs = append(addrs, addr)
+		clusterAddrs = append(clusterAddrs, clusterAddr)
 	}
-	s.dial = bench.RedisOver(dial, addrs, "")
+	plain := bench.RedisOver(dial, addrs, "")
+	s.ways = map[string]bench.Dialer{"": plain, "u": bench.Unordered(plain), "c": bench.RedisOver(dial, clusterAddrs, ""), "g": s.dialGoClient}
 	return nil
 }
 
@@ -149,6 +154,9 @@ func (s *servers) run(ctx context.Context, ready string, command ...string) (pid
 }
 
 func (s *servers) stop() {
+	if s.client != nil {
+		s.client.Close()
+	}
 	for _, server := range slices.Backward(s.started) {
 		_ = server.Process.Signal(syscall.SIGTERM)
 		_ = server.Wait() // it was told to end
