@@ -21,8 +21,8 @@ const (
 	// Each cell's planner has changedRoutes for a gateway in each turn: 2,300 a second in all.
 	routeTurn, changedRoutes = 2500 * time.Millisecond, 360
 	routePage                = 2048
-	// A node answers after leastDelay, and up to as long again.
-	leastDelay = 8 * time.Millisecond
+	// A node answers after leastDelay, and up to as long again, as on the shared hosts of journal/where-the-time-goes.md.
+	leastDelay = 40 * time.Millisecond
 )
 
 var fleetSpec = cluster.Spec{ID: 1, Shards: fleetShards, Cells: fleetCells}
