@@ -170,6 +170,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Shipping changes](feed-shipping.md)
 - [Restoring to a time](restore-until.md)
 - [The autoscaler](autoscaler.md)
+- [Gateways as one server](gateways-as-one.md)
 - [Estimating the bill](estimating-the-bill.md)
 
 ## Testing

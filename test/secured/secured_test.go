@@ -139,6 +139,7 @@ func (c *cluster) backupMetrics(t *testing.T) string {
 }
 
 func (c *cluster) metricsExist(t *testing.T) {
+	_ = c.redis(t, password, c.tls).Do(t.Context(), "lastsave") // which spotkv lacks, and counts
 	served := c.backupMetrics(t)
 	for _, path := range []string{"/metrics", "/metrics/cluster"} {
 		for _, i := range []int{0, nodes} {

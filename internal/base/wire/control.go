@@ -26,6 +26,7 @@ var controlTypes = []Control{
 	(*SetGrowth)(nil),
 	(*Usage)(nil),
 	(*GuestQuery)(nil), (*Guests)(nil), (*Tidings)(nil), (*Ruling)(nil),
+	(*Question)(nil), (*Audience)(nil), (*Answer)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

@@ -33,7 +33,7 @@ func (f *Frame) BeyondGateways() string {
 // isForGateways lists the messages that change no shard or machine, and of those that can do more, the fields.
 func isForGateways(c Control) bool {
 	switch c := c.(type) {
-	case *MapQuery, *StatusQuery, *Usage:
+	case *MapQuery, *StatusQuery, *Usage, *Question, *Answer:
 		return true
 	case *Ping:
 		return reflect.DeepEqual(c, &Ping{Sent: c.Sent, Suspect: c.Suspect})

@@ -14,7 +14,7 @@ func TestGatewaysMaySendOnlyQuestionsAndTheirOwnRequests(t *testing.T) {
 			allowed = append(allowed, kind.Name())
 		}
 	}
-	if want := []string{"Ping", "MapQuery", "Describe", "StatusQuery", "Usage"}; !slices.Equal(allowed, want) {
+	if want := []string{"Ping", "MapQuery", "Describe", "StatusQuery", "Usage", "Question", "Answer"}; !slices.Equal(allowed, want) {
 		t.Errorf("gateways may send %v, want %v", allowed, want)
 	}
 	for _, f := range []Frame{

@@ -18,6 +18,8 @@ type Usage struct {
 	Clients             uint64
 	Reads, Writes       CallTimes
 	NotApplied, Unknown uint64
+	// Answers means that the gateway takes a Question.
+	Answers bool `cbor:",omitempty"`
 }
 
 // Clients is what the clients of all gateways have lately seen.

@@ -28,6 +28,9 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		}
 	case *wire.Usage:
 		n.planning.usage.Add(from, c, n.now.Mono)
+		n.planning.connect(n.now.Mono, from, c)
+	case *wire.Question, *wire.Answer:
+		n.planning.connect(n.now.Mono, from, c)
 	case *wire.CellStatus:
 		if n.readiness.hear(c, n.now.Mono); from == n.reporting.to {
 			n.planning.askers.answer(n, c)

@@ -2,9 +2,10 @@ package router
 
 import "github.com/spotkv/spotkv/internal/base/wire"
 
-// ReportUsage sends a gateway's report, or drops it while the first cell has no planner that answers.
-func (r *Router) ReportUsage(u *wire.Usage) {
-	if planner := r.fleet.byID[r.fleet.cells[0].planner]; planner != nil && r.fleet.answers(planner) {
-		r.fleet.out.Control(planner.Contact(), u)
+// TellPlanner sends a gateway's message to the first cell's planner, or drops it while that cell has none that answers.
+func (r *Router) TellPlanner(message wire.Control) {
+	planner := r.fleet.byID[r.fleet.cells[0].planner]
+	if planner != nil && r.fleet.answers(planner) {
+		r.fleet.out.Control(planner.Contact(), message)
 	}
 }

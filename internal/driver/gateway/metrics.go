@@ -22,9 +22,13 @@ func (s *server) Observe(write bool, took time.Duration) {
 var (
 	callsDesc  = prometheus.NewDesc("spotkv_gateway_command_calls_total", "Commands read from clients, by name.", []string{"command"}, nil)
 	errorsDesc = prometheus.NewDesc("spotkv_gateway_error_replies_total", "Error replies, by command and by their first word.", []string{"command", "code"}, nil)
+	absentDesc = prometheus.NewDesc("spotkv_gateway_absent_commands_total", "Commands that Valkey, Redis or their modules have and spotkv lacks, by name.", []string{"command"}, nil)
 )
 
 func (s *server) collectCounts(out chan<- prometheus.Metric) {
+	for command, n := range s.shared.AbsentCommands() {
+		out <- prometheus.MustNewConstMetric(absentDesc, prometheus.CounterValue, float64(n), command)
+	}
 	s.shared.EachCount(func(command, code string, n int64) {
 		if code == "" {
 			out <- prometheus.MustNewConstMetric(callsDesc, prometheus.CounterValue, float64(n), command)

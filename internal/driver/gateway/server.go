@@ -40,6 +40,9 @@ const (
 // unavailable, and ends before the 3 s after which go-redis would send the write again as a new one.
 const DefaultWriteHold = 2500 * time.Millisecond
 
+// maxFirstID keeps the ids of different gateways' connections apart, and each exact as a double.
+const maxFirstID = 1 << 52
+
 // Backend carries calls to shards. A *dispatch.Dispatcher is one.
 type Backend interface {
 	conn.Backend
@@ -75,8 +78,9 @@ type Options struct {
 	Log    *slog.Logger
 	// Hotspots asks the cluster for the reply to HOTSPOTS, and gives up by itself. It may be nil.
 	Hotspots func() (string, error)
-	// ReportUsage, if set, is told what the clients have seen, every wire.UsageInterval.
-	ReportUsage func(*wire.Usage)
+	// TellPlanner and FromPlanner carry the reports of usage, and the talk with other gateways. A gateway on its own has neither.
+	TellPlanner func(wire.Control)
+	FromPlanner <-chan wire.Control
 	// Waits, if set, counts the calls that have had to wait for a window.
 	Waits func() uint64
 	// Metrics may be nil.
@@ -115,6 +119,7 @@ type server struct {
 	hangups  *hangups
 	lookout  lookout
 	crew     crew
+	others   others
 	ports    []*port
 	shortage chan struct{} // see Shortage
 	surveys  chan struct{} // has an item for each under way
@@ -182,6 +187,10 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 		Options: o, started: backend.Started(), hangups: watch, ports: ports, clients: map[int64]*client{},
 		shortage: make(chan struct{}, 1), surveys: make(chan struct{}, maxSurveys),
 	}
+	s.others = others{tell: o.TellPlanner, format: backend.Format, turn: make(chan struct{}, 1)}
+	if o.TellPlanner != nil {
+		s.lastID = rand.Int64N(maxFirstID)
+	}
 	defer s.closeLookout()
 	s.crew.serve = s.serveRound
 	defer s.crew.dismiss()
@@ -189,7 +198,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s.shared = conn.New(s, conn.Options{
 		Backend: backend, Session: rand.Uint64(), Users: o.Users.Directory, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
 		Hold: o.Hold, WriteHold: o.WriteHold, SlowlogOver: o.SlowlogOver, Successor: o.Successor, Memory: o.Memory,
-		Waits: o.Waits, PatientKeys: o.PatientKeys, GuardedKeys: o.GuardedKeys,
+		Waits: o.Waits, AskOthers: s.others.ask, PatientKeys: o.PatientKeys, GuardedKeys: o.GuardedKeys,
 		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port, ClusterAddress: o.ClusterAddress,
 	})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")
@@ -199,6 +208,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	defer stop()
 	go s.dropHoarders(serving)
 	go s.reportUsage(serving)
+	go s.others.listen(serving, o.FromPlanner, s.shared.AnswerOther)
 	go s.followUsers(serving)
 	var accepting sync.WaitGroup
 	for _, p := range ports {

@@ -16,7 +16,10 @@ func (s *server) reportUsage(ctx context.Context) {
 	host, _ := os.Hostname()
 	name := host + " " + s.ports[0].Addr().String()
 	before := s.usage()
-	for ticks := time.Tick(wire.UsageInterval); s.ReportUsage != nil; {
+	if s.others.reachable() {
+		s.TellPlanner(&wire.Usage{Answers: true}) // so that the other gateways know of this one at once
+	}
+	for ticks := time.Tick(wire.UsageInterval); s.TellPlanner != nil; {
 		select {
 		case <-ctx.Done():
 			return
@@ -27,7 +30,8 @@ func (s *server) reportUsage(ctx context.Context) {
 		for i := range u.Reads {
 			u.Reads[i], u.Writes[i] = now.Reads[i]-before.Reads[i], now.Writes[i]-before.Writes[i]
 		}
-		s.ReportUsage(u)
+		u.Answers = s.others.reachable()
+		s.TellPlanner(u)
 		before = now
 	}
 }

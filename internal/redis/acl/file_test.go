@@ -46,7 +46,7 @@ func TestLinesMayEndWithCarriageReturnsAlone(t *testing.T) {
 
 func TestRulesAboutAbsentCommandsChangeNothing(t *testing.T) {
 	users, err := Parse("user plain ~a* +get (~b* +set)\n"+
-		"user full ~a* +LATENCY +get -monitor +client|kill +debug|sleep -@json (+bgsave ~b* +set -config|rewrite)", 0)
+		"user full ~a* +LATENCY +get -monitor +client|pause +debug|sleep -@json (+bgsave ~b* +set -config|rewrite)", 0)
 	if err != nil {
 		t.Fatal(err)
 	}

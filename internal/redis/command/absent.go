@@ -1,6 +1,7 @@
 package command
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -23,7 +24,7 @@ const (
 // absentSubcommands has an entry for each command that has subcommands there. All of them also have HELP.
 var absentSubcommands = map[string]string{
 	"acl":    "deluser dryrun genpass getuser load save setuser",
-	"client": "capa getredir import-source kill no-evict no-touch pause reply trackinginfo unblock unpause",
+	"client": "capa getredir import-source no-evict no-touch pause reply trackinginfo unblock unpause",
 	"cluster": `addslots addslotsrange bumpepoch cancelslotmigrations count-failure-reports countkeysinslot delslots delslotsrange
 		failover flushslot flushslots forget getkeysinslot getslotmigrations links meet migrateslots migration replicate reset
 		saveconfig set-config-epoch setslot slot-stats syncslots`,
@@ -43,7 +44,7 @@ var absentSubcommands = map[string]string{
 	"xinfo":      "",
 }
 
-// isAbsent reports whether a rule, such as -client|kill, is valid in Valkey or Redis and about nothing that spotkv has.
+// isAbsent reports whether a rule, such as -client|pause, is valid in Valkey or Redis and about nothing that spotkv has.
 func isAbsent(rule string) bool {
 	rule = strings.ToLower(rule)
 	if !strings.HasPrefix(rule, "+") && !strings.HasPrefix(rule, "-") {
@@ -63,5 +64,20 @@ func isAbsent(rule string) bool {
 	}
 	return namedIn(absentCommands, name) || namedIn(absentCategories, name)
 }
+
+// moduleCommand matches the names that the common modules give their commands.
+var moduleCommand = regexp.MustCompile(`^(bf|cf|cms|ft|json|tdigest|topk|ts)\.[a-z_]{1,20}$`)
+
+// AbsentName returns a word in lower case if other servers have such a command, and otherwise "". Any other word might be a secret.
+func AbsentName(word []byte) string {
+	name := strings.ToLower(string(word[:min(len(word), 32)]))
+	_, hasSubcommands := absentSubcommands[name]
+	if hasSubcommands || slices.Contains(absentNames, name) || moduleCommand.MatchString(name) {
+		return name
+	}
+	return ""
+}
+
+var absentNames = strings.Fields(absentCommands)
 
 func namedIn(list, name string) bool { return slices.Contains(strings.Fields(list), name) }

@@ -46,7 +46,7 @@ func CommandsIn(category string) (names []string) {
 }
 
 var subcommands = map[string]string{
-	"acl": "whoami list users cat log", "client": "id getname setname setinfo info list tracking caching maint_notifications",
+	"acl": "whoami list users cat log", "client": "id getname setname setinfo info list kill tracking caching maint_notifications",
 	"cluster": "slots shards nodes info myid myshardid keyslot replicas slaves", "command": "count list info docs getkeys",
 	"config": "get set", "memory": "usage", "object": "encoding refcount idletime freq",
 	"pubsub": "channels shardchannels numsub shardnumsub numpat", "script": "load exists", "slowlog": "get len reset",
@@ -63,7 +63,7 @@ const (
 		xadd xlen xdel xsetid xack xclaim xautoclaim publish spublish multi discard watch unwatch
 		unlink exists touch type expire pexpire expireat pexpireat ttl pttl expiretime pexpiretime persist renamenx move
 		hello auth ping echo select readonly readwrite reset quit time dbsize role`
-	adminActs     = `role client|list slowlog config hotspots acl|list acl|users acl|log cluster|replicas cluster|slaves`
+	adminActs     = `role client|list client|kill slowlog config hotspots acl|list acl|users acl|log cluster|replicas cluster|slaves`
 	dangerousActs = adminActs + ` sort sort_ro restore restore-asking keys info flushdb flushall`
 
 	// sizeActs tell only whether something is there, or how large it is.

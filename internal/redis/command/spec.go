@@ -115,6 +115,9 @@ func RegisterHidden(name string, arity int, flags Flags, keys KeyRange, run func
 // All returns the commands that users can send, in the manual's order.
 func All() []*Spec { return slices.Clone(public) }
 
+// Numbered returns the command with some Number, which is not zero.
+func Numbered(number uint16) *Spec { return public[number-1] }
+
 // IsBulk reports whether the command with some Number can take long for the size of its collections alone.
 func IsBulk(number uint16) bool { return number != 0 && public[number-1].Has(bulk) }
 

@@ -1,13 +1,13 @@
 package conn
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/acl"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/pubsub"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -49,6 +49,7 @@ type labels struct {
 	user                   *acl.User // nil until it has logged in
 	db                     command.DB
 	opened                 time.Duration
+	subscriber             *pubsub.Subscriber // or nil
 }
 
 func (c *session) relabel(change func(*labels)) {
@@ -161,7 +162,7 @@ func (c *session) quit(command.Args) ([]byte, error) {
 
 // clientArity is the number of words in each subcommand, as in command.Spec.
 var clientArity = map[string]int{
-	"id": 2, "getname": 2, "setname": 3, "setinfo": 4, "info": 2, "list": -2,
+	"id": 2, "getname": 2, "setname": 3, "setinfo": 4, "info": 2, "list": -2, "kill": -3,
 	"tracking": -3, "caching": 3, "maint_notifications": -3,
 }
 
@@ -193,13 +194,9 @@ func (c *session) client(args command.Args) ([]byte, error) {
 		}
 		return okReply, err
 	case "info":
-		return c.proto.AppendVerbatim(nil, describeClient(c.pipe, c.pipe.now)), nil
-	case "list":
-		if len(args) > 2 {
-			return nil, command.Errorf("CLIENT LIST takes no filters in spotkv")
-		}
-		s, proto := c.shared, c.proto
-		return c.aside(args, func() ([]byte, error) { return proto.AppendVerbatim(nil, s.listClients()), nil })
+		return c.proto.AppendVerbatim(nil, viewOf(c.pipe, c.pipe.now).String()), nil
+	case "list", "kill":
+		return c.clientsCommand(args)
 	case "tracking":
 		// OPTIN tracks nothing until CLIENT CACHING, so accepting it promises nothing.
 		if (len(args) == 3 && command.Is(args[2], "off")) || (len(args) == 4 && command.Is(args[2], "on") && command.Is(args[3], "optin")) {
@@ -223,26 +220,3 @@ func (c *session) client(args command.Args) ([]byte, error) {
 }
 
 const errNoCaching resp.Error = "ERR spotkv does not support client-side caching"
-
-// listClients lets new clients in meanwhile. One runs at a time, since each takes much memory.
-func (s *Shared) listClients() string {
-	s.listing.Lock()
-	defer s.listing.Unlock()
-	var lines []string
-	now := s.Mono()
-	for _, c := range s.Conns() {
-		lines = append(lines, describeClient(&c.pipe, now))
-	}
-	slices.Sort(lines)
-	return strings.Join(lines, "")
-}
-
-func describeClient(p *pipeline, now time.Duration) string {
-	l, user := p.labels.Load(), acl.Default
-	if l.user != nil {
-		user = l.user.Name
-	}
-	remote, local := p.host.Addresses()
-	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=%d user=%s lib-name=%s lib-ver=%s\n",
-		p.id, remote, local, l.name, (now-l.opened)/time.Second, l.db, user, l.library, l.version)
-}

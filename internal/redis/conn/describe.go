@@ -1,63 +1,11 @@
 package conn
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
-
-// redisVersion is what libraries read to decide which options they may send.
-// Valkey reports the same.
-const redisVersion = "7.2.4"
-
-func (c *session) info(args command.Args) ([]byte, error) {
-	s, proto := c.shared, c.proto
-	sections := [][]any{
-		{"Server", "redis_version", redisVersion, "server_name", "spotkv", "redis_mode", c.mode,
-			"process_id", s.PID, "tcp_port", s.Port, "uptime_in_seconds", int64((c.pipe.now - s.started.Mono).Seconds()), "shards", s.Backend.Map().Len(),
-			"cluster_format", s.Backend.Format()},
-		{"Clients", "connected_clients", s.open.Load(), "maxclients", s.MaxClients, "blocked_clients", s.blocked.Load()},
-		{"Memory", "mem_clients_normal", s.held.Load(), "maxmemory_policy", "noeviction"},
-		{"Persistence", "loading", 0},
-		{"Stats", "total_connections_received", s.accepted.Load(), "total_commands_processed", s.commands.Load(),
-			"notapplied_replies", s.failures[0].Load(), "unknown_replies", s.failures[1].Load()},
-		{"Replication", "role", "master"},
-		{"Cluster", "cluster_enabled", int(c.mode)},
-	}
-	// Clients send a plain INFO as they connect, which must not depend on every shard.
-	if !slices.ContainsFunc(args[1:], func(arg []byte) bool { return command.Is(arg, "keyspace") }) {
-		return infoReply(proto, args, sections), nil
-	}
-	return c.visit(readingAll, args, func(k command.Keyspace) ([]byte, error) {
-		section, err := s.keyspaceSection(k)
-		if err != nil {
-			return nil, err
-		}
-		return infoReply(proto, args, append(sections, section)), nil
-	})
-}
-
-// infoReply has those of some sections that an INFO asks for.
-func infoReply(proto resp.Proto, args command.Args, sections [][]any) []byte {
-	var texts []string
-	for _, section := range sections {
-		title := fmt.Sprint(section[0])
-		if len(args) > 1 && !slices.ContainsFunc(args[1:], func(arg []byte) bool {
-			return command.Is(arg, strings.ToLower(title)) || command.Is(arg, "all") || command.Is(arg, "default") || command.Is(arg, "everything")
-		}) {
-			continue
-		}
-		text := "# " + title + "\r\n"
-		for pair := range slices.Chunk(section[1:], 2) {
-			text += fmt.Sprintf("%v:%v\r\n", pair...)
-		}
-		texts = append(texts, text)
-	}
-	return proto.AppendVerbatim(nil, strings.Join(texts, "\r\n"))
-}
 
 // describe is COMMAND.
 func (c *session) describe(args command.Args) ([]byte, error) {

@@ -41,6 +41,9 @@ func (c *session) handle(args command.Args) {
 		c.notePatience(spec, args)
 		err = c.permit(spec, args)
 	}
+	if spec == nil && c.trusted {
+		c.shared.counts.countUnknown(args[0])
+	}
 	for _, word := range args {
 		c.login.used.RequestBytes += int64(len(word))
 	}
@@ -80,7 +83,8 @@ func (c *session) begin(spec *command.Spec) {
 		c.command = spec.Number
 	}
 	c.login.used.Commands++
-	c.shared.counts.calls[c.pipe.id%countStripes][c.command].Add(1)
+	c.pipe.lastCommand.set(c.command, c.pipe.now)
+	c.shared.counts.of(c.pipe.id, c.command).calls.Add(1)
 }
 
 func (c *session) route(spec *command.Spec, args command.Args) error {

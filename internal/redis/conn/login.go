@@ -182,7 +182,7 @@ func (p *pipeline) logDenial(d *command.Denial, context string) {
 	if d.Reason != "auth" {
 		p.labels.Load().user.Load.Add(p.id, acl.Usage{Denials: 1})
 	}
-	p.shared.denials.Add(*d, context, strings.TrimSuffix(describeClient(p, p.now), "\n"), p.shared.Now().Wall)
+	p.shared.denials.Add(*d, context, strings.TrimSuffix(viewOf(p, p.now).String(), "\n"), p.shared.Now().Wall)
 }
 
 // logScriptDenial looks in an error reply for a denial that a shard has made.

@@ -107,12 +107,13 @@ func (o *op) sharesTag(other *op) bool {
 
 // pipeline holds one connection's commands from when they are read until their replies are written.
 type pipeline struct {
-	shared *Shared
-	host   Host
-	id     int64
-	labels atomic.Pointer[labels]
-	now    time.Duration
-	in     *input
+	shared      *Shared
+	host        Host
+	id          int64
+	labels      atomic.Pointer[labels]
+	lastCommand lastCommand
+	now         time.Duration
+	in          *input
 	// at is a place in the input that is not after the ops being added.
 	at uint64
 	// answeredAt is when an op was last answered.
@@ -338,6 +339,7 @@ func (p *pipeline) advance() {
 // observe takes in how long a command has waited for its reply, also behind others.
 func (p *pipeline) observe(o *op) {
 	took := p.now - o.came
+	p.shared.counts.of(p.id, o.command).countAnswer(o.write, o.reply, took)
 	if p.shared.Observe(o.write, took); took >= p.shared.SlowlogOver {
 		p.shared.slow.note(p, o.body, took)
 	}

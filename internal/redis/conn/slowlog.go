@@ -2,7 +2,9 @@ package conn
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +26,7 @@ const (
 type slowlog struct {
 	mu      sync.Mutex
 	entries deque.Deque[slowCall]
-	nextID  int64
+	lastID  int64
 }
 
 type slowCall struct {
@@ -57,7 +59,7 @@ func (l *slowlog) note(p *pipeline, body []byte, took time.Duration) {
 	if l.entries.Len() == slowlogEntries && p.now-l.entries.Back().ended.Mono < slowlogLife {
 		return
 	}
-	call := slowCall{id: l.nextID, ended: p.shared.Now(), took: took, name: p.labels.Load().name}
+	call := slowCall{ended: p.shared.Now(), took: took, name: p.labels.Load().name}
 	call.client, _ = p.host.Addresses()
 	_, args := command.First(body)
 	args, _ = command.CutTurn(args)
@@ -72,51 +74,94 @@ func (l *slowlog) note(p *pipeline, body []byte, took time.Duration) {
 		}
 		call.words = append(call.words, string(arg))
 	}
-	l.nextID++
+	// Ids follow the time in microseconds, so that those of all gateways rise together.
+	call.id = max(l.lastID+1, int64(call.ended.Wall)*1000)
+	l.lastID = call.id
 	if l.entries.PushFront(call); l.entries.Len() > slowlogEntries {
 		l.entries.PopBack()
 	}
 }
 
+// parseSlowlog returns the subcommand, and how many entries a GET wants.
+func parseSlowlog(args command.Args) (sub string, count int, err error) {
+	sub, err = command.Subcommand(args, map[string]int{"get": -2, "len": 2, "reset": 2})
+	switch {
+	case err != nil || len(args) == 2:
+		return sub, 10, err
+	case len(args) > 3:
+		return sub, 0, command.ArityError("slowlog|get")
+	}
+	wanted, ok := resp.ParseInt(args[2])
+	switch {
+	case !ok || wanted < -1:
+		return sub, 0, command.Errorf("count should be greater than or equal to -1")
+	case wanted == -1:
+		wanted = slowlogEntries
+	}
+	return sub, int(min(wanted, slowlogEntries)), nil
+}
+
+// slowlog merges the gateways' logs. As a job, it covers this connection's earlier commands.
 func (c *session) slowlog(args command.Args) ([]byte, error) {
-	sub, err := command.Subcommand(args, map[string]int{"get": -2, "len": 2, "reset": 2})
+	sub, count, err := parseSlowlog(args)
 	if err != nil {
 		return nil, err
 	}
-	count, ok := int64(10), true
-	if len(args) > 3 {
-		return nil, command.ArityError("slowlog|get")
-	} else if len(args) == 3 {
-		count, ok = resp.ParseInt(args[2])
-	}
-	if !ok || count < -1 {
-		return nil, command.Errorf("count should be greater than or equal to -1")
-	}
-	l := &c.shared.slow
-	return c.aside(args, func() ([]byte, error) { return l.answer(sub, count), nil }) // so that it covers this connection's earlier commands
+	c.everywhere(args, func(replies []resp.Value) ([]byte, error) {
+		switch sub {
+		case "reset":
+			return okReply, nil
+		case "len":
+			return resp.AppendInt(nil, min(sum(replies), slowlogEntries)), nil
+		}
+		return newestEntries(replies, count), nil
+	}, func() {})
+	return nil, nil
 }
 
-func (l *slowlog) answer(sub string, count int64) []byte {
+// newestEntries takes lists in which each entry's id is followed by its encoding.
+func newestEntries(lists []resp.Value, count int) []byte {
+	var entries [][]resp.Value
+	for _, list := range lists {
+		entries = slices.AppendSeq(entries, slices.Chunk(list.Items[:len(list.Items)/2*2], 2))
+	}
+	slices.SortStableFunc(entries, func(a, b []resp.Value) int { return cmp.Compare(b[0].Int, a[0].Int) })
+	entries = entries[:min(count, len(entries))]
+	out := resp.AppendArray(nil, len(entries))
+	for _, entry := range entries {
+		out = append(out, entry[1].Text...)
+	}
+	return out
+}
+
+// run is one gateway's share of SLOWLOG.
+func (l *slowlog) run(args command.Args) ([]byte, error) {
+	sub, count, err := parseSlowlog(args)
+	if err != nil {
+		return nil, err
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch sub {
 	case "reset":
 		l.entries.Clear()
-		return okReply
+		return okReply, nil
 	case "len":
-		return resp.AppendInt(nil, int64(l.entries.Len()))
+		return resp.AppendInt(nil, int64(l.entries.Len())), nil
 	}
-	if count < 0 || count > int64(l.entries.Len()) {
-		count = int64(l.entries.Len())
-	}
-	out := resp.AppendArray(nil, int(count))
-	for i := range int(count) {
+	count = min(count, l.entries.Len())
+	out := resp.AppendArray(nil, 2*count)
+	for i := range count {
 		call := l.entries.At(i)
-		out = resp.AppendArray(out, 6)
-		for _, n := range []int64{call.id, int64(call.ended.Wall) / 1000, call.took.Microseconds()} {
-			out = resp.AppendInt(out, n)
-		}
-		out = appendBulks(resp.AppendCommand(out, call.words...), call.client, call.name)
+		out = resp.AppendBulk(resp.AppendInt(out, call.id), call.encode())
 	}
-	return out
+	return out, nil
+}
+
+func (call *slowCall) encode() []byte {
+	out := resp.AppendArray(nil, 6)
+	for _, n := range []int64{call.id, int64(call.ended.Wall) / 1000, call.took.Microseconds()} {
+		out = resp.AppendInt(out, n)
+	}
+	return appendBulks(resp.AppendCommand(out, call.words...), call.client, call.name)
 }

@@ -135,6 +135,7 @@ func (c *session) removeTopics(topics []command.Topic, args command.Args) {
 func (c *session) withMailbox(then func(*mailbox)) {
 	if c.mailbox.Subscriber == nil {
 		c.mailbox.Subscriber = c.shared.hub.NewSubscriber(c.pipe.host.Wake)
+		c.relabel(func(l *labels) { l.subscriber = c.mailbox.Subscriber })
 	}
 	c.await(c.pipe.settled, func() { then(&c.mailbox) })
 }
@@ -207,6 +208,7 @@ func (c *session) closeMailbox() {
 		c.pipe.charge(-unanswered.bytes)
 	}
 	c.mailbox = mailbox{}
+	c.relabel(func(l *labels) { l.subscriber = nil })
 }
 
 // deliver moves some messages to the output, once that is nearly written. Until then they share their memory with other subscribers'.
