@@ -23,7 +23,7 @@ const Format7 Format = 7
 //   - the feed of changes: its rows, its part of the ledger, its items in entries, and the edits that a transaction stages
 //   - a gateway's roll calls and urges, by which a waiting call replaces its leader
 //   - compressed tables (table.Compressed), on disks and in snapshots
-//   - the questions that gateways ask each other through the planner
+//   - the questions that gateways ask each other through the planner, and the heaviest keys in reports and the status
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

@@ -31,6 +31,8 @@ type ShardLoad struct {
 type Hotspots struct {
 	Shards         []ShardLoad `cbor:",omitempty"`
 	Hottest, Large []KeyFigure `cbor:",omitempty"`
+	// Heaviest have bytes a second.
+	Heaviest []KeyFigure `cbor:",omitempty"`
 	// TooHot are the tags that have most of a hot shard's load, so that no split would help.
 	TooHot []KeyFigure `cbor:",omitempty"`
 }

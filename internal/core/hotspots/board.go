@@ -20,8 +20,8 @@ const (
 
 // Board is what a cell's nodes have reported.
 type Board struct {
-	hot   map[cluster.NodeID]dated[[]wire.KeyFigure]
-	large map[wire.Key]dated[int64]
+	hot, heavy rates
+	large      map[wire.Key]dated[int64]
 }
 
 type dated[T any] struct {
@@ -31,15 +31,14 @@ type dated[T any] struct {
 
 // Observe takes a node's report.
 func (b *Board) Observe(now time.Duration, from cluster.NodeID, r *wire.Report) {
-	if len(r.HotKeys)+len(r.Resized) == 0 {
+	if len(r.HotKeys)+len(r.HeavyKeys)+len(r.Resized) == 0 {
 		return
 	}
 	if b.hot == nil {
-		b.hot, b.large = map[cluster.NodeID]dated[[]wire.KeyFigure]{}, map[wire.Key]dated[int64]{}
+		b.hot, b.heavy, b.large = rates{}, rates{}, map[wire.Key]dated[int64]{}
 	}
-	if len(r.HotKeys) > 0 {
-		b.hot[from] = dated[[]wire.KeyFigure]{r.HotKeys, now}
-	}
+	b.hot.note(now, from, r.HotKeys)
+	b.heavy.note(now, from, r.HeavyKeys)
 	for _, k := range r.Resized {
 		if b.large[k.Key] = (dated[int64]{k.Figure, now}); k.Figure < eval.LargeKeyBytes {
 			delete(b.large, k.Key)
@@ -53,7 +52,8 @@ func (b *Board) Observe(now time.Duration, from cluster.NodeID, r *wire.Report) 
 }
 
 func (b *Board) expire(now time.Duration) {
-	maps.DeleteFunc(b.hot, func(_ cluster.NodeID, d dated[[]wire.KeyFigure]) bool { return now-d.at > hotFor })
+	b.hot.expire(now)
+	b.heavy.expire(now)
 	maps.DeleteFunc(b.large, func(_ wire.Key, d dated[int64]) bool { return now-d.at > largeFor })
 }
 
@@ -67,12 +67,35 @@ func (b *Board) largest(n int) (keys []wire.KeyFigure) {
 // Keys returns the hottest keys and the largest.
 func (b *Board) Keys(now time.Duration) (hottest, largest []wire.KeyFigure) {
 	b.expire(now)
-	rates := map[wire.Key]int64{}
-	for _, d := range b.hot {
+	return b.hot.greatest(), b.largest(Listed)
+}
+
+// Heaviest returns the keys with the most bytes a second at one node.
+func (b *Board) Heaviest(now time.Duration) []wire.KeyFigure {
+	b.expire(now)
+	return b.heavy.greatest()
+}
+
+// rates has each node's last list of keys.
+type rates map[cluster.NodeID]dated[[]wire.KeyFigure]
+
+func (r rates) note(now time.Duration, from cluster.NodeID, keys []wire.KeyFigure) {
+	if len(keys) > 0 {
+		r[from] = dated[[]wire.KeyFigure]{keys, now}
+	}
+}
+
+func (r rates) expire(now time.Duration) {
+	maps.DeleteFunc(r, func(_ cluster.NodeID, d dated[[]wire.KeyFigure]) bool { return now-d.at > hotFor })
+}
+
+func (r rates) greatest() []wire.KeyFigure {
+	most := map[wire.Key]int64{}
+	for _, d := range r {
 		for _, k := range d.value {
 			// Two nodes name a key after its leader has moved. Their windows differ, so a sum could double it.
-			rates[k.Key] = max(rates[k.Key], k.Figure)
+			most[k.Key] = max(most[k.Key], k.Figure)
 		}
 	}
-	return Greatest(list(rates), Listed), b.largest(Listed)
+	return Greatest(list(most), Listed)
 }

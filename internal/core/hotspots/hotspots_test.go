@@ -102,3 +102,24 @@ func TestATagOfManyKeysIsHot(t *testing.T) {
 		t.Errorf("keys %v and tags %v", keys, tags)
 	}
 }
+
+func TestALargeKeyThatIsSeldomReadIsTheHeaviest(t *testing.T) {
+	var w Weigher
+	for n := range 500_000 {
+		name, bytes := fmt.Sprint("cart", n), 1000
+		if n%20_000 == 0 {
+			name, bytes = "menu", 7_000_000
+		}
+		if samples := w.Add(bytes); samples > 0 {
+			w.Count(3, 0, []byte(name), samples)
+		}
+	}
+	var b Board
+	b.Observe(window, 1, &wire.Report{HeavyKeys: w.Take(window)})
+	if heavy := b.Heaviest(window); len(heavy) != 1 || heavy[0].Name != "menu" || heavy[0].Figure < 33e6 || heavy[0].Figure > 36e6 {
+		t.Errorf("got %+v, want the menu at 35 MB a second", heavy)
+	}
+	if len(b.Heaviest(window+hotFor+1)) > 0 {
+		t.Error("the key stayed heavy")
+	}
+}

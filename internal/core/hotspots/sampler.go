@@ -75,15 +75,16 @@ func (s *Sampler) Take(now time.Duration) (keys, tags []wire.KeyFigure) {
 	if elapsed < window {
 		return nil, nil
 	}
-	keys, tags = s.keys.hottest(elapsed), s.tags.hottest(elapsed)
+	keys, tags = s.keys.greatest(1<<sampleBits, elapsed), s.tags.greatest(1<<sampleBits, elapsed)
 	s.keys, s.tags, s.began = nil, nil, now
 	return keys, tags
 }
 
-func (s summary) hottest(elapsed time.Duration) []wire.KeyFigure {
+// greatest returns rates for a second, where one sample stands for so much.
+func (s summary) greatest(each int64, elapsed time.Duration) []wire.KeyFigure {
 	hot := slices.DeleteFunc(list(s), func(k wire.KeyFigure) bool { return k.Figure < leastSamples })
 	for i := range hot {
-		hot[i].Figure = int64(float64(hot[i].Figure<<sampleBits) / elapsed.Seconds())
+		hot[i].Figure = int64(float64(hot[i].Figure*each) / elapsed.Seconds())
 	}
 	return Greatest(hot, Listed)
 }

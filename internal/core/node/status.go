@@ -92,5 +92,6 @@ func (n *Node) status(p *planner.Planner) *wire.CellStatus {
 	h.TooHot = hotspots.Greatest(h.TooHot, hotspots.Listed)
 	h.Shards = hotspots.Busiest(p.ShardLoads())
 	h.Hottest, h.Large = n.planning.keys.Keys(n.now.Mono)
+	h.Heaviest = n.planning.keys.Heaviest(n.now.Mono)
 	return status
 }

@@ -176,7 +176,7 @@ func TestInfoCountsHitsCommandsAndErrors(t *testing.T) {
 		p.read()
 	}
 	all := string(p.do("info", "all").Text)
-	for _, want := range []string{"keyspace_hits:2\r", "keyspace_misses:3\r", "cmdstat_get:calls=2,", "failed_calls=1\r", "errorstat_WRONGTYPE:count=1\r", "errorstat_ERR:count=3\r"} {
+	for _, want := range []string{"db0:keys=1,", "keyspace_hits:2\r", "keyspace_misses:3\r", "cmdstat_get:calls=2,", "failed_calls=1\r", "errorstat_WRONGTYPE:count=1\r", "errorstat_ERR:count=3\r"} {
 		if !strings.Contains(all, want) {
 			t.Errorf("no %q in %s", want, all)
 		}

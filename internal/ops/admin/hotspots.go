@@ -18,6 +18,8 @@ import (
 type Hotspots struct {
 	HottestShards []HotShard `json:"hottest_shards"`
 	HottestKeys   []Key      `json:"hottest_keys"`
+	// HeaviestKeys have as Bytes those of their requests and replies in a second, at one node.
+	HeaviestKeys []Key `json:"heaviest_keys"`
 	// LargestKeys are among those written in the last hour.
 	LargestKeys []Key `json:"largest_keys"`
 	// TooHotTags each have most of a hot shard's load, so that no split would help.
@@ -65,7 +67,7 @@ func (h *Hotspots) Masked() Hotspots {
 		}
 		return keys
 	}
-	return Hotspots{h.HottestShards, mask(h.HottestKeys), mask(h.LargestKeys), mask(h.TooHotTags)}
+	return Hotspots{h.HottestShards, mask(h.HottestKeys), mask(h.HeaviestKeys), mask(h.LargestKeys), mask(h.TooHotTags)}
 }
 
 // Tables returns the lists for a terminal.
@@ -84,10 +86,11 @@ func mergeHotspots(cells []*wire.CellStatus, machines []wire.MachineStatus) Hots
 		if cell != nil {
 			h := &cell.Hotspots
 			all.Shards, all.Hottest = append(all.Shards, h.Shards...), append(all.Hottest, h.Hottest...)
+			all.Heaviest = append(all.Heaviest, h.Heaviest...)
 			all.Large, all.TooHot = append(all.Large, h.Large...), append(all.TooHot, h.TooHot...)
 		}
 	}
-	h := Hotspots{[]HotShard{}, []Key{}, []Key{}, []Key{}}
+	h := Hotspots{[]HotShard{}, []Key{}, []Key{}, []Key{}, []Key{}}
 	for _, s := range hotspots.Busiest(all.Shards) {
 		leader := s.Leader.String()
 		if i := slices.IndexFunc(machines, func(m wire.MachineStatus) bool { return m.ID == s.Leader }); i >= 0 {
@@ -97,6 +100,9 @@ func mergeHotspots(cells []*wire.CellStatus, machines []wire.MachineStatus) Hots
 	}
 	for _, k := range hotspots.Greatest(all.Hottest, hotspots.Listed) {
 		h.HottestKeys = append(h.HottestKeys, Key{Key: keyText(k.Key), DB: k.DB, Shard: k.Shard, Load: k.Figure})
+	}
+	for _, k := range hotspots.Greatest(all.Heaviest, hotspots.Listed) {
+		h.HeaviestKeys = append(h.HeaviestKeys, Key{Key: keyText(k.Key), DB: k.DB, Shard: k.Shard, Bytes: k.Figure})
 	}
 	for _, k := range hotspots.Greatest(all.Large, hotspots.Listed) {
 		h.LargestKeys = append(h.LargestKeys, Key{Key: keyText(k.Key), DB: k.DB, Shard: k.Shard, Bytes: k.Figure})
@@ -120,6 +126,12 @@ func (h *Hotspots) writeTables(out io.Writer) {
 	}
 	for _, k := range h.HottestKeys {
 		fmt.Fprintf(out, "%s\t%d\t%d\t%d\n", k.Key, k.DB, k.Shard, k.Load)
+	}
+	if len(h.HeaviestKeys) > 0 {
+		fmt.Fprintln(out, "\nHEAVIEST KEYS\tDB\tSHARD\tMB/S")
+	}
+	for _, k := range h.HeaviestKeys {
+		fmt.Fprintf(out, "%s\t%d\t%d\t%.2f\n", k.Key, k.DB, k.Shard, float64(k.Bytes)/1e6)
 	}
 	if len(h.TooHotTags) > 0 {
 		fmt.Fprintln(out, "\nTAGS TOO HOT TO SPLIT\tSHARD\tOPS/S")

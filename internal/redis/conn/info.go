@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -33,8 +35,13 @@ func (c *session) info(args command.Args) ([]byte, error) {
 		sections = append(sections, s.counts.commandSection())
 	}
 	// Clients send a plain INFO as they connect, which must not depend on every shard.
-	if !asksFor(args, "keyspace") {
+	if !asksFor(args, "keyspace", "all", "everything") {
 		return infoReply(proto, args, sections), nil
+	}
+	if !asksFor(args, "keyspace") {
+		return c.visit(op{hash: noKeys}, args, func(k command.Keyspace) ([]byte, error) {
+			return infoReply(proto, args, append(sections, s.recentKeyspace(k)...)), nil
+		})
 	}
 	return c.visit(readingAll, args, func(k command.Keyspace) ([]byte, error) {
 		section, err := s.keyspaceSection(k)
@@ -43,6 +50,32 @@ func (c *session) info(args command.Args) ([]byte, error) {
 		}
 		return infoReply(proto, args, append(sections, section)), nil
 	})
+}
+
+// restPerShard is how long INFO ALL reuses a count of the keys, for each shard that the count has asked.
+const restPerShard = 20 * time.Millisecond
+
+// recentKeys is what INFO ALL last found, which is no section if the count failed.
+type recentKeys struct {
+	mu       sync.Mutex
+	sections [][]any
+	until    time.Duration
+}
+
+// recentKeyspace is for monitors, which ask often and must get the rest of INFO also while a shard is away.
+func (s *Shared) recentKeyspace(k command.Keyspace) [][]any {
+	r := &s.recentKeys
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s.Mono() < r.until {
+		return r.sections
+	}
+	section, err := s.keyspaceSection(k)
+	r.sections, r.until = [][]any{section}, s.Mono()+time.Duration(s.Backend.Map().Len())*restPerShard
+	if err != nil {
+		r.sections = nil
+	}
+	return r.sections
 }
 
 // infoReply has those of some sections that an INFO asks for.

@@ -113,6 +113,7 @@ function showHotspots(s) {
   const row = (k, size) => [text(String(k.shard)), figure(size), figure(k.db), element("td", "wide", k.key)];
   fill($("#hottest-shards"), (s.hottest_shards ?? []).map((h) => [text(String(h.shard)), figure(count(h.load)), element("td", "wide", h.leader)]));
   fill($("#hottest-keys"), (s.hottest_keys ?? []).map((k) => row(k, count(k.load))));
+  fill($("#heaviest-keys"), (s.heaviest_keys ?? []).map((k) => row(k, bytes(k.bytes))));
   fill($("#largest-keys"), (s.largest_keys ?? []).map((k) => row(k, bytes(k.bytes))));
 }
 
