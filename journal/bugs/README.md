@@ -17,7 +17,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
 - [A filled node that has been replaced can keep its files](filled-node-keeps-its-files.md)
-- [The last voter trimmed the log that its spare copy needed](follower-trims-the-spares-log.md)
 - [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
 - [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
@@ -28,7 +27,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
 - [A new machine waits up to 18 s for its cell](newcomer-waits-for-its-cell.md)
 - [A notice with no `Date` header was heeded late, or days early](notice-without-a-date-header.md)
-- [Offers of salvages crowded out the rescue, and half of the shards were lost](offers-jam-the-rescue.md)
 - [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
 - [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
 - [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
@@ -175,6 +173,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The source counted the follower as a replica](follower-counts-as-a-replica.md)
 - [The follower copied stray keys, waited on a dead link, and ended at a large key](follower-strays-stalls-and-stops.md)
 - [The follower left its source for a stranger, an old master or another cluster](follower-takes-another-server.md)
+- [The last voter trimmed the log that its spare copy needed](follower-trims-the-spares-log.md)
 - [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
 - [A cell that had been drained got no shards back](former-guest-stays-draining.md)
@@ -272,6 +271,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A notice that came while most clocks were back was acted on late](notice-while-clocks-are-back.md)
 - [A slow metadata service hid notices, and a doomed machine forgot its own](notices-missed-or-forgotten.md)
 - [A dead machine of another cell stayed in a shard for good](offered-machine-never-dies.md)
+- [Offers of salvages crowded out the rescue, and half of the shards were lost](offers-jam-the-rescue.md)
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
 - [Old disks of a cell revived shards that had moved](old-disks-of-a-moved-shard.md)
 - [Two old disks from a time of parking revived their shards](old-disks-of-a-parked-shard.md)

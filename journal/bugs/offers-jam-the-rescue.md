@@ -1,4 +1,4 @@
-# Offers of salvages crowded out the rescue, and half of the shards were lost (open in part)
+# Offers of salvages crowded out the rescue, and half of the shards were lost
 
 **Found by** a model tester, on real processes (`test/faults/waves/offers_jam_the_rescue.py`).
 
@@ -100,6 +100,34 @@ A trace of the planner showed the right order: first copies had nearly all of it
 | Deleting `busyheirs.go` | As few were lost, but a busy machine got 7,717 offers in 4 s, where its test allows 3,500. Each refused offer is news to the window. It stays |
 | Deleting the spacing of orders to voters | 2,018 orders in 6 s on a fast link, where its test allows 1,200. It stays |
 
-**What is left.** On real links of 1 Mbit/s, the above. In the simulation, under 15 kB/s, which is 120 kbit/s, up to 38 of 400 shards are still lost at 10 kB/s or more. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
+**What that left.** On real links of 1 Mbit/s, the above. In the simulation, under 15 kB/s, which is 120 kbit/s, up to 38 of 400 shards are still lost at 10 kB/s or more. Joins, statuses and the first second's handovers are not paced, and fill such a link by themselves.
 
 **Test.** `TestOffersDoNotJamTheRescue`, `TestOrdersDoNotJamTheSalvage`, `TestShardsThatLeadersWillNotReachAreSalvaged`, `TestAMachineThatTakesNoOfferGetsFew`, and for the window `TestRepeatsDoNotCrowdOutTheSalvageOnTheThinnestLinks`, `TestTablesDoNotJamTheSalvage`, `TestReportsDoNotQueueBeforeThePlanner` and `TestQuestionsToLeadersDoNotWaitForTheWindow`. Six planted bugs, and the check.
+
+## Handovers took the links from the first copies
+
+**Could any schedule have saved them?** Yes. A nearly empty shard's first copy costs its new machine about 5 kB, so 1,000 need 5 MB of the 11 MB that three links of 1 Mbit/s carry in the notice.
+
+**What filled the links.** The earlier runs had looked only at what the three machines received. It was what they *sent* that was full, from the first second to the last.
+Each shard was handed to its new voter as soon as that had its copy. A leader sends every entry to five members, and there are several changes of members to come. Round trips rose from 17 ms to over 500.
+A small copy is a matter of round trips, so one machine's first copies fell from 106 in four seconds to 7.
+
+**Fix.** While a doomed node has replicas whose shards have no member that outlasts it, it keeps its leads, for up to half of its time (`KeepsLeads` in `rescue/backlog.go`). That holds only in a wave that takes all of some shard's members.
+
+These are runs of 1,000 shards at 1 Mbit/s, on a machine of 32 cores whose load was 50 to 100. The second figure counts the lost shards too.
+
+| Try | Lost | Need `recover` |
+|---|---|---|
+| Before | 119, 206 | 203, 276 |
+| Sixteen first copies at a time, and no pacing of their first chunk | 102 | 338 |
+| Leads kept until 8 s before the deadline | 0 | 514 |
+| Both | 0 | 456 |
+| **Leads kept for half of the time** | 0, 0 | 320, 458 |
+
+At 2 Mbit/s none was lost, and none needed `recover`. In the simulation, 44, 7 and 0 of 400 are now lost at 8, 10 and 12 kB/s.
+
+**Cost.** At 1 Mbit/s fewer shards stay in service, since their handovers come too late. Their data is kept, which comes first.
+
+**What is left.** A link must carry one order and one copy for each shard within about half of the notice. The rest of it goes to the cell's own messages.
+
+**Test.** `TestHandoversWaitForTheFirstCopies`, with a planted bug, and `offers_jam_the_rescue.py thin`.

@@ -13,6 +13,8 @@ var lastCopyMutants = []struct {
 	{"a follower trims the log that a voter lacks", []catcher{
 		story("floor_keeps_the_log_for_a_staying_voter", "GET k: refused"), simulated("TestANewLeaderHasTheLogThatAVoterLacks", "fetched the whole shard"),
 	}, edit{"core/replica/floor.go", "return min(keep, f.index)", "return keep"}},
+	{"handovers take the link from the first copies", []catcher{simulated("TestHandoversWaitForTheFirstCopies", "have no copy")},
+		edit{"core/replica/rescue/backlog.go", "b.early = left > 0 &&", "b.early = false &&"}},
 	{"the last copies leave", []catcher{
 		story("salvage_of_the_last_copies", "no replica [6 7]"), simulated("TestTheLastCopiesAreSalvaged", "a saved write died"),
 	}, edit{"core/replica/rescue/salvage.go", "if n.now < v.next {", "if true {"}},

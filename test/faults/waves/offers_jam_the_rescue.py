@@ -5,10 +5,12 @@ A first copy of every shard takes about 5 MB in all, and those links carry 45 MB
 Right (P6, P27): every saved key can be read once the machines have gone.
 Control: 200 shards on the same links, which hold 15 MB of data.
 With the argument `leaderless` there are 2,000 shards, and four holders die at once. `recover` must then find a copy of each.
+With the argument `thin` the links have 1 Mbit/s. That is too little to keep all shards in service, but `recover` must find a copy of each.
 """
 from cells import *
 
 LEADERLESS = "leaderless" in sys.argv
+THIN = "thin" in sys.argv
 SHARDS = int(E("SHARDS", 200 if CONTROL else 2000 if LEADERLESS else 1000))
 
 
@@ -23,7 +25,7 @@ def story():
         save(m.client(), {f"ballast{i}": os.urandom(25_000) for i in range(600)})
     new = [m.add(pool) for pool in POOLS[:3]]
     need(within(30, lambda: set(new) <= set(m.held())), "the new machines did not join")
-    m.mbit = int(E("MBIT", 4))
+    m.mbit = int(E("MBIT", 1 if THIN else 4))
     for name in new:
         m.limit(name)
     time.sleep(3)
@@ -40,7 +42,7 @@ def story():
     time.sleep(8)
     plan = m.command("recover", "--all-silent", "--dry-run")
     lost = (plan.stdout + plan.stderr).count("ALL ITS DATA IS LOST")
-    if LEADERLESS:
+    if LEADERLESS or THIN:
         need(plan.returncode == 0, f"recover failed: {plan.stderr}")
         expect(not lost, f"{took}, and `recover` finds nothing of {lost} of {SHARDS} shards")
         return f"every shard has a copy, and {took}"

@@ -20,6 +20,8 @@ type backlog struct {
 	since         time.Duration
 	// late means that some will be left at the deadline.
 	late bool
+	// early means that some are left, a refuge is known, and less than half of the time has been used.
+	early bool
 }
 
 // MeasureBacklog is for each upkeep. It leaves the leaders a quarter of the notice
@@ -45,8 +47,13 @@ func (n *Node) MeasureBacklog() {
 	}
 	b.peak = max(b.peak, left)
 	spent, remains := n.now-b.since, n.self().Deadline.Sub(n.time)-roster.ParkAhead
+	b.early = left > 0 && refuges > 0 && spent < remains
 	b.late = left > 0 && spent >= max(remains/3, move.OfferTime) && time.Duration(left)*spent > time.Duration(b.peak-left)*remains
 }
+
+// KeepsLeads reports whether this doomed node is to put off handing over its leads. A leader sends five times what a follower
+// does, so on a refuge it would take the link from the first copies of other shards. Those have half of the time to themselves.
+func (n *Node) KeepsLeads() bool { return n.backlog.early && !n.self().Ailing && !n.self().Slow }
 
 func (n *Node) isRefuge(p *roster.Peer) bool {
 	return !p.Silent() && p.Horizon().Add(-roster.ParkAhead) > n.self().Deadline
