@@ -20,3 +20,7 @@ A machine's id or a file's inode would show a copied folder, but a volume that i
 **Test.** `test/faults/stops/orderly_reboot_waits_for_others.py`, which is expected to fail.
 
 **Since then.** No start waits for machines that were replaced. The wait for half of a cell is a term ([copies never elect](../copies-never-elect.md)).
+
+**Machines that left before a node joined** were still awaited (seed 33580230828). A newcomer takes no record of a machine that is gone, but its seed's atlas may still list that one.
+After a power loss it then passed for a later machine, which has to be heard. A newcomer now keeps the records of listed machines that said they would leave (`learnDeparted` in `node/enter.go`).
+The seed failed in 2 deals of 24, and now in none. `TestAPowerLossWaitsForNoMachineThatLeftBeforeItJoined` failed before.

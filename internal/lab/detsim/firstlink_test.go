@@ -34,7 +34,6 @@ func TestHandoversWaitForTheFirstCopies(t *testing.T) {
 		if copied == 0 || copied == shards {
 			t.Fatalf("%d shards have a copy already", copied)
 		}
-		t.Log(copied, led)
 		if led > copied/10 {
 			t.Errorf("the new machines lead %d shards, while %d have no copy", led, shards-copied)
 		}

@@ -85,3 +85,28 @@ func TestNoSilentVoterIsDroppedWithoutAMuster(t *testing.T) {
 		s.mustWrite("a dropped voter has cost a shard its majority", hold)
 	})
 }
+
+// A wave takes four of six machines. Their replacements join by a seed whose atlas still lists those, and then lose power.
+func TestAPowerLossWaitsForNoMachineThatLeftBeforeItJoined(t *testing.T) {
+	inFleet(t, 1, 6, 1, 4, func(w *world) {
+		w.setup.onDemand, w.setup.copyTime, w.setup.replaceTime = 0, 50*time.Millisecond, time.Hour
+		w.foundAndSettle()
+		s, planner := &stage{world: w}, w.plannerOf(0)
+		others := s.allBut(planner)
+		seed, taken := others[0], others[1:]
+		s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+			return slices.ContainsFunc(f.Control, func(c wire.Control) bool { _, is := c.(*wire.AtlasNews); return is })
+		})
+		s.takeWithNotice(10*time.Second, taken...)
+		w.pass(20 * time.Second)
+		w.seeds.fixed, w.seeds.only = []string{seed.facts.Addr}, true
+		for _, m := range taken {
+			facts := m.facts
+			facts.Addr = ""
+			w.addMachine(facts)
+		}
+		w.awaitHealth("after a repair", 30*time.Second)
+		s.cutPowerOf(w.machines[len(w.machines)-len(taken):])
+		w.mustAllLead("a shard waits for machines that left")
+	})
+}
