@@ -99,3 +99,19 @@ Witnesses that had died just *before* the stop were named too, which is the like
 
 Seed 10237 of 0.9 lost a majority within the promise. A leader dropped a silent voter just as a second died and a third lost power. The first returned and committed the step, which left two sure voters of four.
 A step that leaves fewer voters now waits for its new majority to answer. `TestNoSilentVoterIsDroppedWithoutAMuster` plays it.
+
+## Clones that nothing tells apart: no term, and not fixed
+
+A row may become a term only if one Valkey does the same, or no copy is left. Half of this one does. While the originals are off, the clones serve old values, as a Valkey does on a snapshot.
+But when the originals return they follow the clones' leaders, and overwrite their last entries. A Valkey's original keeps its file. So the row stays a known issue.
+
+One original cannot see the difference. After a power loss the commit of a shard's last write is on no disk, so that write looks just like an entry that a true election has rightly left out. These were weighed, on paper:
+
+| Option | What it would leave |
+|---|---|
+| A revival names the entry after its log's last write, and not its own | The last write, whose commit no disk has. The row would only get narrower |
+| It also names the end of the log on which every voter elected, and no write is taken until it is listed. A voter with a later write has then been cloned | Elections by four of five, and a first leader that dies before it lists. It needs new fields in a record whose form 0.9 has fixed |
+| Twins compare the batch of the log that each started from | Clones that have restarted since. Every doubtful replica would have to put off a revival until its node knows that it has no twin, which slows each return from a power loss |
+| Hold an overwritten tail back until a majority has compared tails | Nothing, but it is a new round of agreement among replicas that have no leader, and whose ids lead to their twins |
+
+Each of the first three adds a special case and leaves the row. The fourth is the only whole fix. The fault needs clones of a whole cell, on machines with the same DMI id, network card and volume ids, and no `--cloud`.
