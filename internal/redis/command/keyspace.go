@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -195,40 +194,6 @@ func (k Keyspace) Keys(pattern []byte) (all Args, err error) {
 			return all, err
 		}
 	}
-}
-
-// Census counts the keys that a read would find, and those of them that have an expiry.
-type Census = keyspace.Census
-
-// Census returns each database's Keys, and if asked its Expiring. It has to look at
-// every key of a shard that holds an expired one, or for Expiring one with an expiry.
-func (k Keyspace) Census(expiring bool) (total Census, err error) {
-	var mu sync.Mutex
-	err = k.eachShard(func(shard cluster.Range) error {
-		var own Census // which is dropped if the shard splits between two steps
-		for from, more := []byte(nil), true; more; more = len(from) > 0 {
-			v, err := k.Ask(shard.HashRange, false, Args{[]byte("_census"), from, strconv.AppendBool(nil, expiring)})
-			if err != nil {
-				return err
-			}
-			if len(v.Items) != 1+2*Databases {
-				return resp.ErrMalformed
-			}
-			for db := range own {
-				own[db].Keys += v.Items[1+2*db].Int
-				own[db].Expiring += v.Items[2+2*db].Int
-			}
-			from = v.Items[0].Text
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		for db := range total {
-			total[db].Keys += own[db].Keys
-			total[db].Expiring += own[db].Expiring
-		}
-		return nil
-	})
-	return total, err
 }
 
 // Count returns the number of keys in all databases.

@@ -52,7 +52,7 @@ func (k Keyspace) countIn(shards []cluster.HashRange) (counts []int, total int, 
 	group.SetLimit(shardsAtOnce)
 	for i, shard := range shards {
 		group.Go(func() error {
-			v, err := k.Ask(shard, false, Words("_census", "", "stored"))
+			v, err := k.Ask(shard, false, Words("_census", "", storedKeys))
 			if err != nil {
 				return err
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -83,32 +82,5 @@ func scanStep(x *Request, args Args) error {
 	return nil
 }
 
-// countKeysAtOnce bounds a step that only counts.
-const countKeysAtOnce = 3000
-
 // countStored is "_count". It includes expired keys that are not yet swept.
 func countStored(x *Request, _ Args) error { return x.Integer(x.Keys + x.AddedKeys) }
-
-// censusStep is "_census from expiring". It replies with where to go on, or an empty
-// string, and then its share of a Census. With "stored" for expiring, it only looks
-// up the shard's counts, which include expired keys that are not yet swept.
-func censusStep(x *Request, args Args) error {
-	var c Census
-	var next []byte
-	due := cluster.Earliest(x.Due, x.NextExpiry)
-	if len(args[1]) == 0 && (due == 0 || Is(args[2], "stored") || (due > x.Now && !Is(args[2], "true"))) {
-		c = x.StoredKeys()
-	} else {
-		next = x.Walk(args[1], x.Span.Hi, countKeysAtOnce, func(h *keyspace.Head) {
-			if h.Class == keyspace.KeyRows && h.Exists() {
-				c[h.DB].Keys++
-				c[h.DB].Expiring += int64(codec.Flag(h.Expiry != 0))
-			}
-		})
-	}
-	x.Out = resp.AppendBulk(resp.AppendArray(x.Out, 1+2*Databases), next)
-	for _, db := range c {
-		x.Out = resp.AppendInt(resp.AppendInt(x.Out, db.Keys), db.Expiring)
-	}
-	return nil
-}

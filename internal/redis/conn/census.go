@@ -16,7 +16,7 @@ const (
 	countRest = time.Minute
 )
 
-var errHugeCensus = command.Errorf("INFO keyspace could read every key, so it is refused on a cluster of over %d shards: use DBSIZE", hugeShards)
+var errHugeCensus = command.Errorf("INFO keyspace reads keys of every shard, so it is refused on a cluster of over %d shards: use DBSIZE", hugeShards)
 
 // lastCount is the latest count of a huge cluster's keys.
 type lastCount struct {
@@ -35,7 +35,7 @@ func (c *session) dbsize(args command.Args) ([]byte, error) {
 }
 
 func (s *Shared) census(k command.Keyspace, expiring bool) (command.Census, error) {
-	return survey(s, func() (command.Census, error) { return k.Census(expiring) })
+	return survey(s, func() (command.Census, error) { return k.QuickCensus(expiring) })
 }
 
 func (s *Shared) countKeys(k command.Keyspace) (command.Census, error) {
