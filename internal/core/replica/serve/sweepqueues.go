@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 	"math"
@@ -89,7 +90,11 @@ func (s *sweep) review() {
 	if s.running {
 		return
 	}
+	s.stepped = cmp.Or(s.stepped, s.leader.front.now)
 	s.listAt(s.pace())
+	if s.listed == slow {
+		s.reviewBy(s.overdueAt())
+	}
 	if at := s.alarmAt(); at > s.leader.front.now {
 		s.reviewBy(at)
 	}
@@ -172,6 +177,7 @@ func (q *sweeps) startNext(p pace, now time.Duration) bool {
 		}
 		s.listAt(resting)
 		q.running = append(q.running, s)
+		s.stepped = now
 		s.startStep()
 		return true
 	}
