@@ -41,6 +41,7 @@ func (s *Store) survey() survey {
 	}
 	s.depth.Store(int32(found.depth))
 	s.counters.garbage.Store(found.garbage)
+	s.counters.tables.Store(found.rows + found.garbage)
 	s.reserve.minor.Store(found.rows >= rowsPerReserve*reserveBytes)
 	for i, merges := range found.merges {
 		urgency := 0.0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -17,11 +18,14 @@ import (
 )
 
 // The manifest is written anew once it has grown to manifestGrowth times its first
-// batch, and by leastManifestBytes.
+// batch, and by leastManifestBytes. A start reads all of it.
 const (
-	manifestGrowth     = 8
+	manifestGrowth     = 3
 	leastManifestBytes = 1 << 20
 )
+
+// decodedAtOnce is how many edits a start decodes at a time.
+const decodedAtOnce = 4
 
 // manifest is the catalog on disk: batches as in the log, each with one edit. The
 // first has the whole catalog.
@@ -117,8 +121,10 @@ func (e *edit) add(later *edit) error {
 			ref := &next.Tables[i]
 			if ref.Layout == nil {
 				ref.Layout = e.Shards[shard].layoutOf(ref)
+			} else if err := ref.Layout.Check(); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
 			}
-			if ref.Layout == nil || ref.Layout.Check() != nil {
+			if ref.Layout == nil {
 				return fmt.Errorf("shard %d has a table without a layout", shard)
 			}
 		}
@@ -157,16 +163,26 @@ func (m *manifest) read() (*edit, error) {
 	}
 	m.salt, m.seq, m.stamp = first.salt, uint64(len(bodies)), first.spare
 	whole := &edit{Shards: map[cluster.ShardID]*shardEdit{}}
-	for _, body := range bodies {
-		var e edit
-		if err = editDecoder.Unmarshal(body, &e); err == nil {
-			err = whole.add(&e)
-		}
-		if err != nil {
+	for some := range slices.Chunk(bodies, decodedAtOnce) {
+		if err := whole.addEncoded(some); err != nil {
 			return nil, unknown(err)
 		}
 	}
 	return whole, nil
+}
+
+// addEncoded decodes later edits side by side, and adds them in order.
+func (e *edit) addEncoded(bodies [][]byte) error {
+	edits := make([]edit, len(bodies))
+	var decoding errgroup.Group
+	for i, body := range bodies {
+		decoding.Go(func() error { return editDecoder.Unmarshal(body, &edits[i]) })
+	}
+	err := decoding.Wait()
+	for i := 0; i < len(edits) && err == nil; i++ {
+		err = e.add(&edits[i])
+	}
+	return err
 }
 
 func (m *manifest) sync() error {

@@ -23,6 +23,8 @@ const (
 	// while space is plentiful, falling to the least as it runs out.
 	mostGarbage  = 1. / 4
 	leastGarbage = 1. / (2 * disk.RowsPerGarbage)
+	// garbageUrgency is that of merges once garbage, with the unused parts of files, is twice what is allowed.
+	garbageUrgency = 4
 	// Garbage below leastGarbageBytes, in a shard or a file, is not worth a merge.
 	leastGarbageBytes = 16 << 10
 	// Garbage below idleGarbageBytes in all is no reason to hurry, while space is plentiful.
@@ -144,7 +146,7 @@ func (s surveyor) survey(versions []*version) (found survey) {
 	// Garbage may take half of the space that is otherwise spare.
 	spare := max(room-tightBelow-rows/disk.RowsPerGarbage+garbage, 0) / 2
 	s.allowed = min(max(spare/(rows+1), leastGarbage), mostGarbage)
-	s.urgency = max(2*(garbage/(s.allowed*rows+min(spare, idleGarbageBytes)+ownFileBytes)-1), 0)
+	s.urgency = max(garbageUrgency*((garbage+float64(unused))/(s.allowed*rows+min(spare, idleGarbageBytes)+ownFileBytes)-1), 0)
 	s.urgency = max(s.urgency, fullUrgency*(tightBelow-room)/(tightBelow-urgentBelow))
 
 	// A merge out of shared files takes space, and frees it only when all their other tables have left too.
@@ -175,7 +177,9 @@ func (s surveyor) survey(versions []*version) (found survey) {
 		}
 		whole := s.forGarbage(v)
 		whole.overdue, whole.urgency = max(whole.overdue, tiers.overdue), max(whole.urgency, tiers.urgency)
-		if !add(whole) && !add(tiers) && !add(s.forSparseFiles(v)) {
+		due := add(whole) || add(tiers)
+		// One small table can keep a whole file, so it does not wait for the shard's other merges.
+		if !add(s.forSparseFiles(v)) && !due {
 			add(s.forLookups(v))
 		}
 		if tiers.tables != nil && max(whole.tables.Size(), tiers.tables.Size()) > smallMergeBytes {
@@ -253,7 +257,11 @@ func (s surveyor) forSparseFiles(v *version) merge {
 		f := fileOf(t)
 		return f.suspect || (f.sparse(2*s.allowed) && (s.now.Sub(f.shrunk) >= settleTime || s.allowed == leastGarbage))
 	}
-	return merge{of: v, tables: s.firstRun(v, inSparse), overdue: 1, urgency: s.urgency}
+	m := merge{of: v, tables: s.firstRun(v, inSparse), overdue: 1, urgency: s.urgency}
+	for _, t := range m.tables {
+		m.overdue = max(m.overdue, (1-2*s.allowed)/(1-fileOf(t).unusedShare()))
+	}
+	return m
 }
 
 // forSparsestFiles has each shard leave the file in which the largest share is unused. The

@@ -16,8 +16,9 @@ import (
 // show only when the shard is copied, which is when it is short of good replicas.
 
 const (
-	// scrubRate, in bytes a second, goes through 20 GB in under six hours.
-	scrubRate = 1 << 20
+	// A pass takes scrubTime, which leaves some of a day for giving way to other work. A smaller node keeps to leastScrubRate, in bytes a second.
+	scrubTime      = 20 * time.Hour
+	leastScrubRate = 1 << 20
 	// defaultScrubRest lies between two passes, so that a small node is mostly idle.
 	defaultScrubRest = 30 * time.Second
 )
@@ -78,13 +79,20 @@ func (v *version) avoidsHoles(t *table.Table) bool {
 	return len(table.Stack{t}.Holes([]rows.Span{v.span}, func(int) bool { return true })) == 0
 }
 
+// scrubPause is the time for reading some bytes, on a node whose tables have so many in all.
+func scrubPause(bytes int, all int64) time.Duration {
+	rate := max(float64(all)/scrubTime.Seconds(), leastScrubRate)
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
 // scrubReader reads a file slowly. It holds the file only during each read, so
 // that space which is freed never waits for the scrub.
 type scrubReader struct{ file *file }
 
 func (r scrubReader) ReadAt(b []byte, offset int64) (int, error) {
 	s := r.file.store
-	if s.options.PaceScrub(s.ctx, len(b)); !pause(s.stopped, time.Duration(len(b))*time.Second/scrubRate) || !r.file.retainIfUsed() {
+	s.options.PaceScrub(s.ctx, len(b))
+	if !pause(s.stopped, scrubPause(len(b), s.counters.tables.Load())) || !r.file.retainIfUsed() {
 		return 0, errAbandoned
 	}
 	defer r.file.release()

@@ -24,7 +24,7 @@ type Stats struct {
 	ResourceLow bool
 }
 
-type counters struct{ logWrites, blockingLogWrites, compacted, garbage, scrubbed, scrubPasses, damaged atomic.Int64 }
+type counters struct{ logWrites, blockingLogWrites, compacted, tables, garbage, scrubbed, scrubPasses, damaged atomic.Int64 }
 
 // Stats never waits.
 func (s *Store) Stats() Stats {

@@ -33,7 +33,7 @@ type Options struct {
 	// call it, each for every 256 KiB that it writes, and it blocks until that one may go on or
 	// the context ends. Urgency rises from zero with the backlog. Nil means full speed.
 	Pace func(ctx context.Context, bytes int, urgency float64)
-	// PaceScrub does the same for the scrub, which keeps below scrubRate in any case.
+	// PaceScrub does the same for the scrub, which goes no faster than it needs to in any case.
 	PaceScrub func(ctx context.Context, bytes int)
 	// Place returns the facts of the volume and the machine, given those of the last start. It may be nil.
 	Place func(last Place) (Place, error)

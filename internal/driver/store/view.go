@@ -22,7 +22,30 @@ func (w *view) find(row []byte) (at int, found bool) {
 	return at, at < len(w.versions) && w.versions[at].span.Contains(row)
 }
 
+// show takes in a change. Most replace shards' versions one for one, which takes no visit to the others.
 func (w *view) show(next *change) {
+	places := make(map[int]*version, len(next.shards))
+	for shard, v := range next.shards {
+		if v == nil {
+			break
+		}
+		at, found := w.find(v.span.Lo)
+		if !found || w.versions[at].shard != shard || !bytes.Equal(w.versions[at].span.Lo, v.span.Lo) {
+			break
+		}
+		places[at] = v
+	}
+	if len(places) < len(next.shards) {
+		w.rebuild(next)
+		return
+	}
+	for at, v := range places {
+		w.versions[at].release()
+		w.versions[at] = v
+	}
+}
+
+func (w *view) rebuild(next *change) {
 	w.versions = slices.DeleteFunc(w.versions, func(old *version) bool {
 		_, changed := next.shards[old.shard]
 		if changed {
