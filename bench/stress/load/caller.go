@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/lab/loadgen"
 )
 
 type request struct {
@@ -28,6 +30,9 @@ type caller struct {
 
 func valueOf(b []byte, key int64) []byte {
 	b = b[:0]
+	if *carts {
+		return loadgen.Cart.Append(b, uint64(key), 1, *size)
+	}
 	for x := uint64(key)*0x9e3779b97f4a7c15 + 1; len(b) < *size; {
 		x ^= x << 13
 		x ^= x >> 7

@@ -24,6 +24,7 @@ var (
 	keys      = flag.Int64("keys", 100000, "keys")
 	fill      = flag.Bool("fill", false, "visit each key once, then end")
 	size      = flag.Int("size", 100, "bytes of a value")
+	carts     = flag.Bool("carts", false, "values are JSON carts, which compress, and not noise")
 	prefix    = flag.String("prefix", "k:", "start of each key; {x} makes one hot tag")
 	extra     = flag.String("extra", "", "words after SET's value, such as 'EX 1'")
 	duration  = flag.Duration("for", time.Hour, "how long a closed loop lasts")
