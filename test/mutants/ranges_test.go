@@ -22,7 +22,7 @@ func TestRangeMutants(t *testing.T) {
 		"a scan goes on in the lower half": {catcher{"redis/command", everywhere, "a scan of"},
 			edit{keyspace, "At(max(keyspace.RowHash(from), shard.First))", "At(shard.First)"}},
 		"a count keeps its steps from before a split": {catcher{"redis/command", everywhere, "census"},
-			edit{keyspace, "own[db].Keys += v", "total[db].Keys += v"}},
+			edit{"redis/command/census.go", "own[db].Keys += v", "total[db].Keys += v"}},
 		"a batch fails for a split": {simulated(work, "has split"),
 			edit{"redis/txn/regroup.go", "return errors.Is(f.err, cluster.ErrSplit) &&", "return false &&"}},
 		"a subscriber keeps to the first shard of its exchange": {simulated("TestWaitersAndSubscribersFollowSplits", "waiters_test.go"),
