@@ -19,7 +19,7 @@ type AppendsError struct {
 
 func (e *AppendsError) Error() string { return e.Why }
 
-// Appends judges a history of APPEND and GET on keys that begin absent. Each appended value must be unique, and end with
+// Appends judges a history of APPEND, GET and MGET on keys that begin absent. Each appended value must be unique, and end with
 // its only Separator. The history must leave out the calls that were refused, and should end with a read of every key.
 //
 // A key's last value names every write that took effect, in order, even one that was never answered. So this needs no search,
@@ -73,9 +73,23 @@ func (j *appendsJudge) blame(why string, calls ...int) *AppendsError {
 	return err
 }
 
+// byKey turns each MGET into a GET for each of its keys, so that every command has one word of the reply.
+func byKey(commands [][]string) (single [][]string) {
+	for _, words := range commands {
+		if words[0] != "MGET" {
+			single = append(single, words)
+			continue
+		}
+		for _, key := range words[1:] {
+			single = append(single, []string{"GET", key})
+		}
+	}
+	return single
+}
+
 func (j *appendsJudge) gather() {
 	for i, call := range j.history {
-		for c, words := range call.Commands {
+		for c, words := range byKey(call.Commands) {
 			k := j.keys[words[1]]
 			if k == nil {
 				k = &appendedKey{writes: map[string]*appendUse{}}

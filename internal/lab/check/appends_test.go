@@ -42,7 +42,7 @@ func TestAppends(t *testing.T) {
 		"unanswered and swapped":  {[]string{"APPEND a 1,", ">APPEND a 2,", "|GET a=2,1,"}, "no order"},
 		"a read ahead of a write": {[]string{"APPEND a 1,=2", ">APPEND b 2,=2", "GET b=2,", ">GET a=nil", "|GET a;GET b=1, 2,"}, "no order"},
 		"a stale read":            {[]string{"APPEND a 1,=2", "|GET a=nil", "|GET a=1,"}, "no order"},
-		"half a transaction seen": {[]string{"APPEND a 1,;APPEND b 2,=2 2", "GET a;GET b=1, nil", "|GET a;GET b=1, 2,"}, "no order"},
+		"half a transaction seen": {[]string{"APPEND a 1,;APPEND b 2,=2 2", "MGET a b=1, nil", "|GET a;GET b=1, 2,"}, "no order"},
 		"unanswered and doubled":  {[]string{"APPEND a 1,", "APPEND a 2,", "|GET a=1,1,"}, "twice"},
 		"a refused write":         {[]string{"GET a=1,"}, "refused"},
 		"a wrong reply":           {[]string{"APPEND a 1,", "APPEND a 2,=2", "|GET a=1,2,"}, "against its reply"},

@@ -57,10 +57,15 @@ func (w *world) drawDeepPipeline(g *group) (calls []*crossCall) {
 		if w.chance(wrapped) {
 			call.wrapping, commands = pick(w, inMulti, inMulti, inMulti, inScript), 2
 		}
+		if call.wrapping == inScript {
+			call.undeclared = w.rand.IntN(3)
+		}
 		for range commands {
 			words := []string{"GET", pick(w, keys...)}
 			if !w.chance(reads) {
 				words = []string{"APPEND", words[1], w.drawValue(g)}
+			} else if w.chance(0.05) {
+				words = []string{"MGET", words[1], pick(w, keys...)}
 			}
 			call.Commands = append(call.Commands, words)
 		}
