@@ -349,7 +349,13 @@ func (w *world) aimAtTransaction(g *gateway, keys *group) {
 
 func (w *world) awaitPipelines() {
 	waiting := func(c *pipeliner) bool { return c.pipeline != nil }
-	if !w.await(2*hold*longestPipeline, func() bool { return !slices.ContainsFunc(w.cross.clients, waiting) }) {
+	calls := longestPipeline // each may wait out a hold of its own
+	for _, c := range w.cross.clients {
+		if waiting(c) {
+			calls = max(calls, len(c.pipeline.rest))
+		}
+	}
+	if !w.await(2*hold*time.Duration(calls), func() bool { return !slices.ContainsFunc(w.cross.clients, waiting) }) {
 		fail("a gateway never answered a call", "%v", w.cross.clients[slices.IndexFunc(w.cross.clients, waiting)].pipeline.rest)
 	}
 }
