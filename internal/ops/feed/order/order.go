@@ -171,9 +171,18 @@ type Ask struct {
 	kind  int
 }
 
+// CatchingUp reports whether the shard's last page was not all that it had.
+func (a *Ask) CatchingUp() bool { return a.kind == 1 }
+
 // Asks returns those to be sent now.
-func (s *Sequencer) Asks(now cluster.Millis) (asks []Ask) {
-	for kind, most := range [...]int{maxAsks, maxCatchingUp} {
+func (s *Sequencer) Asks(now cluster.Millis) []Ask { return s.SomeAsks(now, maxAsks) }
+
+// Shards counts those that it knows of.
+func (s *Sequencer) Shards() int { return len(s.shards) }
+
+// SomeAsks is Asks with a bound on those to shards that are not catching up.
+func (s *Sequencer) SomeAsks(now cluster.Millis, bound int) (asks []Ask) {
+	for kind, most := range [...]int{min(maxAsks, s.asking[0]+bound), maxCatchingUp} {
 		for len(s.due[kind]) > 0 && s.asking[kind] < most && (s.readyBytes < s.budget || s.last.Number == 0) {
 			sh := s.due[kind][0]
 			s.due[kind], sh.isDue = fifo.Drop(s.due[kind], 1), false

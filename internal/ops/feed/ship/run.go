@@ -23,9 +23,12 @@ type run struct {
 	sequencer *order.Sequencer
 	chain     *feed.Chain
 
-	// due means that this round's segment has not been cut, and overdue that it waits for no more answers.
-	due, overdue bool
-	rounds       int
+	// due means that this round's segment has not been cut.
+	due    bool
+	rounds int
+	pace   pace
+	began  time.Time
+	ticker *time.Ticker
 	// writing is the segment on its way to the place, or nil. written gets the outcome.
 	writing *feed.Segment
 	written chan error
@@ -53,8 +56,8 @@ type answer struct {
 func now() cluster.Millis { return cluster.Millis(time.Now().UnixMilli()) }
 
 func (r *run) loop(ctx context.Context) (err error) {
-	halves := time.NewTicker(r.Interval / 2)
-	defer halves.Stop()
+	r.pace, r.ticker = pace{longest: r.Interval, length: r.Interval}, time.NewTicker(r.Interval)
+	defer r.ticker.Stop()
 	r.beginRound()
 	for err == nil {
 		r.cutIfDue(ctx)
@@ -68,11 +71,10 @@ func (r *run) loop(ctx context.Context) (err error) {
 			err = r.endWrite(err)
 		case retired := <-r.doorSeen:
 			r.noteDoor(retired)
-		case <-halves.C:
-			if r.overdue {
+		case <-r.ticker.C:
+			r.pace.ticks = int(time.Since(r.began) / r.pace.tick())
+			if r.pace.over() {
 				r.beginRound()
-			} else {
-				r.overdue = true
 			}
 		}
 	}
@@ -84,7 +86,9 @@ func (r *run) beginRound() {
 	if r.trouble != nil && r.rounds%10 == 0 {
 		r.Log.Warn("a shard does not give its changes", "error", r.trouble)
 	}
-	r.due, r.overdue, r.trouble = true, false, nil
+	r.due, r.trouble, r.began = true, nil, time.Now()
+	r.pace.begin(r.sequencer.Shards(), r.rounds == 1 || r.shutAt != 0)
+	r.ticker.Reset(r.pace.tick())
 	r.sequencer.Poll()
 	r.mu.Lock()
 	healed := r.healed
@@ -96,13 +100,16 @@ func (r *run) beginRound() {
 }
 
 func (r *run) send() {
-	asks := r.sequencer.Asks(now())
+	asks := r.sequencer.SomeAsks(now(), r.pace.allowance(r.sequencer.Shards()))
 	if len(asks) == 0 {
 		return
 	}
 	calls := make([]router.Call, len(asks))
 	for i := range asks {
 		ask := &asks[i]
+		if !ask.CatchingUp() {
+			r.pace.asked++
+		}
 		calls[i] = router.Call{To: cluster.Point(ask.Hash), AtLeader: true, Operator: true, Body: ask.Encode(), Done: func(result router.Result) {
 			result.Body = slices.Clone(result.Body) // which shares its buffer
 			r.post(answer{ask: ask, Result: result})
@@ -154,6 +161,7 @@ func (r *run) take(a answer, at cluster.Millis) error {
 		r.sequencer.Again(a.ask.Shard)
 		return nil
 	}
+	r.pace.bytes += len(a.Body)
 	err := r.sequencer.Take(a.ask, &page, at)
 	switch {
 	case errors.Is(err, order.ErrOff):
@@ -173,7 +181,7 @@ func switchCall(to cluster.HashRange, id change.FeedID, done func(router.Result)
 }
 
 func (r *run) cutIfDue(ctx context.Context) {
-	roundOver := r.due && (r.overdue || !r.sequencer.Busy())
+	roundOver := r.due && (r.pace.overdue() || !r.sequencer.Busy())
 	due := roundOver || r.sequencer.Ready() >= budget/2
 	if r.writing != nil || !due {
 		return

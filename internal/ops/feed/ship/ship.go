@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// Interval is how often every shard is asked. A round that is not over after half of it is written as far as it has come.
+	// Interval is how often every shard is asked, unless the cluster is very busy.
 	Interval = time.Second
 	// Each round has a segment, even with no change. A spare takes over after silentRounds without one.
 	silentRounds = 5
