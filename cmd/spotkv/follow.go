@@ -30,7 +30,7 @@ type followFlags struct {
 	Events             bool     `help:"Follow by keyspace events and DUMP, for a source that refuses PSYNC. This misses writes that have no event, and starts over after any break."`
 	CountedAsReplica   bool     `help:"Follow a source that has min-replicas-to-write, which counts the follower. Raise that by one while it follows."`
 	Compare            bool     `xor:"step" help:"Beside a running follower: compare every key of both sides."`
-	CutOver            bool     `xor:"step" help:"Beside a running follower: stop the source's writes, compare every key, and open the cluster. With a PLACE: apply its feed to the end, and open the cluster."`
+	CutOver            bool     `xor:"step" help:"Beside a running follower: compare every key, stop the source's writes for a moment, and open the cluster. With a PLACE: apply its feed to the end, and open the cluster."`
 	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only compare every key and open the cluster."`
 	Retired            []string `placeholder:"HOST:PORT" help:"With --cut-over: your word that these servers of the source will take no more writes, though they do not answer, or would forget the fence at a restart."`
 	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`

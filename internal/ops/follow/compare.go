@@ -70,6 +70,11 @@ type comparison struct {
 	// unseen are keys that wait for their first look.
 	unseen []key
 	toldAt time.Time
+
+	// tracked, unless it is nil, has each master's changed keys. Copies are the parts' as of its start, and streams all that have been seen.
+	tracked []*tracking
+	copies  []uint64
+	streams map[key]struct{}
 }
 
 // Compare checks every key of both sides while a follower runs. Keys that differ are an error.
@@ -230,6 +235,10 @@ func (c *comparison) look(ctx context.Context, keys []key, first bool) error {
 		return err
 	}
 	for k, d := range theirs {
+		delete(c.inexact, k)
+		if d.kind == command.StreamEntry && c.streams != nil {
+			c.streams[k] = struct{}{}
+		}
 		switch s := c.suspects[k]; {
 		case c.inexact != nil && d.mends(ours[k]):
 			c.inexact[k] = d
@@ -294,15 +303,22 @@ func (c *comparison) queue(ctx context.Context, keys []key, atLeast int) error {
 	if c.unseen = append(c.unseen, keys...); len(c.unseen) < atLeast {
 		return nil
 	}
-	err := c.look(ctx, c.unseen, true)
-	if c.unseen = nil; time.Since(c.toldAt) > tellEvery {
-		c.toldAt = time.Now()
-		c.to.tellf("Compared %d keys.", c.Keys)
+	unseen := c.unseen
+	c.unseen = nil
+	for some := range slices.Chunk(unseen, 2*comparedKeys) {
+		err := c.look(ctx, some, true)
+		if time.Since(c.toldAt) > tellEvery {
+			c.toldAt = time.Now()
+			c.to.tellf("Compared %d keys.", c.Keys)
+		}
+		if err == nil && len(c.suspects) >= maxSuspects {
+			err = c.sift(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil || len(c.suspects) < maxSuspects {
-		return err
-	}
-	return c.sift(ctx)
+	return nil
 }
 
 // all compares the source's keys, and those that only the cluster has.
@@ -319,7 +335,11 @@ func (c *comparison) all(ctx context.Context) error {
 	for _, f := range c.families {
 		if err := f.master.scan(func(keys []key) error {
 			c.Keys += len(keys)
-			return c.queue(ctx, keys, comparedKeys)
+			touched, err := c.takeTouched(ctx, touchedPerLook)
+			if err != nil {
+				return err
+			}
+			return c.queue(ctx, append(keys, touched...), comparedKeys)
 		}); err != nil {
 			return err
 		}

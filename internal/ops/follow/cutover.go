@@ -134,7 +134,7 @@ func (k *cutter) stopAndVerify(ctx context.Context, c *comparison, hangUp func(e
 	if len(k.turn.Fenced) == 0 { // what can fail while writes go on had better do so
 		if err := k.probe(ctx, c.families); err != nil {
 			return err
-		} else if err := inTurn(ctx, c.rehearse, c.locate, k.turn.read); err != nil {
+		} else if err := inTurn(ctx, c.track, c.rehearse, c.narrow, c.locate, k.turn.read); err != nil {
 			return err
 		}
 	}
@@ -145,7 +145,7 @@ func (k *cutter) stopAndVerify(ctx context.Context, c *comparison, hangUp func(e
 	if err != nil {
 		return err
 	}
-	c.to.tellf("Stopping the writes of %s, by adding %d to %s. Every key is then compared.", strings.Join(k.turn.Fenced, ", "), fenceHeight, fenceSetting)
+	c.to.tellf("Stopping the writes of %s, by adding %d to %s.", strings.Join(k.turn.Fenced, ", "), fenceHeight, fenceSetting)
 	c.to = &Target{Cluster: c.to.Cluster, Parallel: c.to.Parallel, Patience: longestWait, Tell: c.to.Tell}
 	k.stoppedAt, mender.to = time.Now(), c.to
 	limit := time.AfterFunc(longestWait, func() { hangUp(fmt.Errorf("the cluster did not catch up within %v", longestWait)) })

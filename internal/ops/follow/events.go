@@ -50,7 +50,7 @@ func (l *listener) follow(ctx context.Context, master *server) error {
 		} else if _, err := c.do("PSUBSCRIBE", eventPrefix+"*"); err != nil {
 			return err
 		}
-		events := &subscription{conn: c, changed: map[key]struct{}{}, pongs: make(chan struct{}, 1)}
+		events := newSubscription(c)
 		group.Go(events.listen)
 		return l.copy(ctx, master.conn, events, unsure)
 	})
@@ -102,16 +102,24 @@ type subscription struct {
 	bytes   int
 }
 
+func newSubscription(c *conn) *subscription {
+	return &subscription{conn: c, changed: map[key]struct{}{}, pongs: make(chan struct{}, 1)}
+}
+
+func (s *subscription) notePong() {
+	select {
+	case s.pongs <- struct{}{}:
+	default:
+	}
+}
+
 func (s *subscription) listen() error {
 	for s.patient = true; ; {
 		v, err := s.receive()
 		if err != nil {
 			return err
 		} else if len(v.Items) != 4 {
-			select {
-			case s.pongs <- struct{}{}:
-			default:
-			}
+			s.notePong()
 			continue
 		}
 		s.heard.Store(true)

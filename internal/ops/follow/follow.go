@@ -50,6 +50,8 @@ type Part struct {
 	History string
 	// Copied means that every shard has all up to the Checkpoint. With events, its Offset is the master's time.
 	Copied bool
+	// Copy is drawn anew whenever the keys are copied.
+	Copy uint64 `cbor:",omitempty"`
 	Checkpoint
 }
 

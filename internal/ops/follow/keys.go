@@ -184,20 +184,29 @@ func (c *conn) dump(keys []key, visit func(key, *command.Entry) error) error {
 	})
 }
 
-// scan visits the keys of all databases, a page at a time. The visit may use the connection.
-func (c *conn) scan(visit func([]key) error) error {
-	databases, err := c.info("keyspace")
-	if err != nil {
-		return err
-	}
-	for name := range databases {
+// databases returns those that have keys.
+func (c *conn) databases() (all []command.DB, err error) {
+	names, err := c.info("keyspace")
+	for name := range names {
 		name = strings.TrimPrefix(name, "db")
 		db, err := command.ParseDB([]byte(name))
 		if err != nil {
-			return fmt.Errorf("database %s %w: %w", name, ErrUnsupported, err)
+			return nil, fmt.Errorf("database %s %w: %w", name, ErrUnsupported, err)
 		}
+		all = append(all, db)
+	}
+	return all, err
+}
+
+// scan visits the keys of all databases, a page at a time. The visit may use the connection.
+func (c *conn) scan(visit func([]key) error) error {
+	databases, err := c.databases()
+	if err != nil {
+		return err
+	}
+	for _, db := range databases {
 		for cursor := ""; cursor != "0"; {
-			if _, err := c.do("SELECT", name); err != nil {
+			if _, err := c.do("SELECT", strconv.Itoa(int(db))); err != nil {
 				return err
 			}
 			page, err := c.do("SCAN", cmp.Or(cursor, "0"), "COUNT", strconv.Itoa(pipelineKeys))

@@ -97,7 +97,11 @@ func (c *comparison) rehearse(ctx context.Context) error {
 
 // settle returns nil if every key of a source that takes no writes is the same in the cluster.
 func (c *comparison) settle(ctx context.Context, mender *sink) error {
-	if err := c.rehearse(ctx); err != nil {
+	rehearse := c.rehearse
+	if c.tracked != nil {
+		rehearse = c.rehearseTouched
+	}
+	if err := rehearse(ctx); err != nil {
 		return err
 	} else if err := c.compareInPages(ctx); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,7 +52,10 @@ func (t *tracker) newSink(position uint64) *sink {
 
 // forget must come before a part's keys are replaced, so that no later run resumes it.
 func (t *tracker) forget(ctx context.Context, history string) error {
-	t.update(func(p *Part) { p.Copied, p.History, t.lags[t.index] = false, history, lag{{at: time.Now()}} })
+	t.update(func(p *Part) {
+		p.Copied, p.History, p.Copy = false, history, rand.Uint64()
+		t.lags[t.index] = lag{{at: time.Now()}}
+	})
 	return t.save(ctx)
 }
 
