@@ -84,6 +84,11 @@ func TestTheManualOnChanges(t *testing.T) {
 		t.Errorf("the warehouse has %v", ops)
 	}
 
+	s.ends(next(), 0, "It would restore 1 keys, and delete 1.")
+	s.ends(next(), 0, `delete "order:8" in database 0: 1 change, the last at`)
+	if n, err := s.client.Del(t.Context(), "order:6", "order:8").Result(); n != 1 {
+		t.Errorf("the undo has left %d of the two orders: %v", n, err)
+	}
 	s.ends(next(), 0, "then had 3 keys")
 	if order := s.client.Get(t.Context(), "order:6").Val(); order != "placed" {
 		t.Errorf("the order that was deleted is restored as %q", order)

@@ -13,13 +13,15 @@ type restoreCommand struct {
 	Partial bool    `help:"Take a backup that lacks some shards. The exit code is then still 1."`
 	Hashes  *string `placeholder:"FIRST-LAST,..." help:"Take only the keys of these ranges of hashes. 'recover' prints those of the shards that it recreates."`
 	Until   *string `placeholder:"TIME|latest" help:"Restore the moment of this time, in RFC 3339, from the place of 'backup --follow'."`
+	Undo    bool    `help:"With --until and --match: put only the keys that have changed since then back as they were, and delete those that were made since."`
+	DryRun  bool    `help:"With --undo: list the keys, and change nothing."`
 	loadFlags
 	transferFlags
 	s3Flags
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	if err := errors.Join(c.loadFlags.check(), c.transferFlags.check()); err != nil {
+	if err := errors.Join(c.checkUndo(), c.transferFlags.check()); err != nil {
 		return err
 	}
 	storage, err := c.open(ctx, c.From)

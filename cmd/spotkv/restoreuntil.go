@@ -47,6 +47,9 @@ func (c *restoreCommand) restoreUntil(ctx context.Context, place backup.Storage,
 		return fmt.Errorf("create a temporary directory (TMPDIR says where): %w", err)
 	}
 	defer os.RemoveAll(dir)
+	if c.Undo {
+		return c.undo(ctx, moment, backup.Dir(dir), o)
+	}
 	manifest, requests, err := moment.Write(ctx, backup.Dir(dir), o)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was changed", err)

@@ -18,6 +18,7 @@ const Format7 Format = 7
 //   - relics whose totals a bad block has spoilt, and recoveries from the readable rows of a damaged replica
 //   - a listener's look back at an exchange, and the Turns of scripts, transactions and ONCE
 //   - a follower's command _stamp, and wipes that spare later stamps
+//   - an undo's writes, which delete keys
 //   - the follow of a feed: its changes of records, tokens and scripts, its wipe of those, and the stage of a retired shard
 //   - the replaced machines in a node's identity, and stop records that need every witness
 //   - the feed of changes: its rows, its part of the ledger, its items in entries, and the edits that a transaction stages

@@ -59,6 +59,8 @@ type Options struct {
 	// Fleet may be nil.
 	Fleet *Fleet
 
+	// erase has a restore delete a key whose entry has expired.
+	erase bool
 	// crew is set while the nodes do the work.
 	crew *crew
 	// scratch is the directory for spools, if not the system's.

@@ -359,7 +359,7 @@ func (r *restore) send(ctx context.Context, s *stream, items []item) ([]item, er
 	r.mu.Lock()
 	items = slices.DeleteFunc(items, func(e item) bool { return e.Offset > 0 && r.abandoned[keyName{e.DB, string(e.Name)}] })
 	r.mu.Unlock()
-	load := ingest.Load{Overwrite: r.existing == Overwrite, Run: r.run, Stream: s.Stream}
+	load := ingest.Load{Overwrite: r.existing == Overwrite, Erase: r.erase, Run: r.run, Stream: s.Stream}
 	for i := range items {
 		if it := &items[i]; !it.More && it.position > s.earlier.Position {
 			load.Mark = ingest.Mark{Position: it.position, Refused: s.refused}

@@ -63,22 +63,56 @@ func (m *Moment) date() cluster.Millis { return cluster.Millis(m.Time.UnixMilli(
 // Write makes a backup of the moment in an empty place. It is the same each time, so a restore of it can be resumed.
 // It returns that backup's manifest, which it does not store, and how many requests it has added to the base.
 func (m *Moment) Write(ctx context.Context, to Storage, o Options) (_ *Manifest, requests int, err error) {
-	records, err := newShardSpool(len(m.Base.Shards))
+	records, requests, err := m.cut(ctx, &o, nil)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer records.Close()
-	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}}
-	if err := c.readFeed(ctx, &o); err != nil {
+	made, err := m.write(ctx, to, "until", &o, func(ctx context.Context, shard cluster.ShardID, emit func(*command.Entry) error) error {
+		replay, err := m.replayShard(ctx, shard, records, &o)
+		if err != nil {
+			return err
+		}
+		return replay.Export(emit)
+	})
+	return made, requests, err
+}
+
+// cut returns the records that the moment has and its base lacks, and the number of their requests. An undo is given the later ones.
+func (m *Moment) cut(ctx context.Context, o *Options, undo *undoing) (*shardSpool, int, error) {
+	records, err := newShardSpool(len(m.Base.Shards))
+	if err != nil {
 		return nil, 0, err
 	}
+	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}, undo: undo}
+	if err := c.readFeed(ctx, o); err != nil {
+		records.Close()
+		return nil, 0, err
+	}
+	return records, c.requests, nil
+}
+
+// shardExport gives the entries of one of a base's shards.
+type shardExport func(ctx context.Context, shard cluster.ShardID, emit func(*command.Entry) error) error
+
+// write makes a backup with the base's shards. Its purpose goes into its id.
+func (m *Moment) write(ctx context.Context, to Storage, purpose string, o *Options, export shardExport) (*Manifest, error) {
 	made := *m.Base
-	made.ID, made.Started, made.Finished = fmt.Sprintf("%s-until-%d", m.Base.ID, m.date()), m.Time, m.Time
+	made.ID, made.Started, made.Finished = fmt.Sprintf("%s-%s-%d", m.Base.ID, purpose, m.date()), m.Time, m.Time
 	made.Shards = slices.Clone(m.Base.Shards)
-	err = o.eachShard(ctx, "replayed", made.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
+	err := o.eachShard(ctx, "replayed", made.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
 		at := m.Base.placeOf(shard)
 		file, err := o.store(ctx, to, filing{Shard: shard, run: func() string { return made.ID }}, func(w encoder) (Copied, error) {
-			return m.replayShard(ctx, shard, records, w, &o)
+			copied := m.Base.Shards[at].Copied
+			copied.Contents = Contents{}
+			if err := w.begin(); err != nil {
+				return copied, local(err)
+			}
+			err := export(ctx, shard, func(e *command.Entry) error {
+				copied.add(contentsOf(e))
+				return local(w.add(e))
+			})
+			return copied, err
 		})
 		if err != nil {
 			return Contents{}, fmt.Errorf("shard %d: %w", shard, err)
@@ -86,31 +120,19 @@ func (m *Moment) Write(ctx context.Context, to Storage, o Options) (_ *Manifest,
 		made.Shards[at].Copied, made.Shards[at].Stored, made.Shards[at].Bases = file.Copied, file.Stored, nil
 		return file.Contents, nil
 	})
-	return &made, c.requests, err
+	return &made, err
 }
 
-// replayShard writes one of the base's shards with its records applied.
-func (m *Moment) replayShard(ctx context.Context, shard cluster.ShardID, records *shardSpool, w encoder, o *Options) (Copied, error) {
-	p, replay := m.Base.part(shard), command.NewReplay()
-	copied := p.Copied
-	copied.Contents = Contents{}
-	if err := o.read(ctx, m.Folder, p, func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) }); err != nil {
-		return copied, err
+// replayShard returns one of the base's shards with its records applied.
+func (m *Moment) replayShard(ctx context.Context, shard cluster.ShardID, records *shardSpool, o *Options) (*command.Replay, error) {
+	replay := command.NewReplay()
+	err := o.read(ctx, m.Folder, m.Base.part(shard), func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) })
+	if err != nil {
+		return nil, err
 	}
-	err := records.each(m.Base.placeOf(shard), func(chunk []byte) error {
+	return replay, records.each(m.Base.placeOf(shard), func(chunk []byte) error {
 		return errors.Join(ctx.Err(), (&change.Change{Records: chunk}).EachRecord(replay.Apply))
 	})
-	if err != nil {
-		return copied, err
-	}
-	if err := w.begin(); err != nil {
-		return copied, local(err)
-	}
-	err = replay.Export(func(e *command.Entry) error {
-		copied.add(contentsOf(e))
-		return local(w.add(e))
-	})
-	return copied, err
 }
 
 // cutter picks the requests that belong to a moment.
@@ -126,6 +148,9 @@ type cutter struct {
 	// later has the keys of the steps that were left out.
 	later    map[recordKey]bool
 	requests int
+	// undo may be nil. For its sake the cutter reads on, and past means that the rest of the feed is after the moment.
+	undo *undoing
+	past bool
 }
 
 type recordKey struct {
@@ -136,7 +161,12 @@ type recordKey struct {
 
 func (c *cutter) readFeed(ctx context.Context, o *Options) error {
 	chain := feed.At(c.place, c.Base.Segment+1)
-	for through := cluster.Millis(0); through < c.date(); {
+	end := c.date()
+	if c.undo != nil {
+		end = max(end, c.undo.now)
+	}
+	for through := cluster.Millis(0); through < end; {
+		c.past = through >= c.date()
 		var segment *feed.Segment
 		err := o.retry(ctx, isPassing, func() (err error) {
 			segment, err = chain.Read(ctx, cluster.AllHashes)
@@ -161,6 +191,11 @@ func (c *cutter) takeSegment(segment *feed.Segment) error {
 			return fmt.Errorf("%v.\nName %s or an earlier time, or one after the next base", gap, feed.Date(gap.Since))
 		}
 	}
+	if c.undo != nil {
+		if err := c.undo.checkGaps(segment); err != nil {
+			return err
+		}
+	}
 	for _, step := range segment.Steps {
 		if err := c.takeStep(step); err != nil {
 			return fmt.Errorf("segment %d: %w", segment.Number, err)
@@ -176,15 +211,11 @@ func (c *cutter) takeStep(step feed.Step) error {
 	}
 	// A transaction has happened once any shard has committed it.
 	date := slices.MinFunc(step, func(a, b change.Change) int { return cmp.Compare(a.Date, b.Date) }).Date
-	switch later := date > c.date() || c.followsLater(records); {
+	switch later := c.past || date > c.date() || c.followsLater(records); {
 	case later && inBase:
 		return errors.New("the base has part of a transaction that is dated after that time, as the clocks differed. Name a later time")
 	case later:
-		for i := range records {
-			for _, key := range changedKeys(&records[i]) {
-				c.later[key] = true
-			}
-		}
+		c.leaveOut(records, date)
 		return nil
 	case !step.Whole() && len(c.hashes) == 0:
 		return fmt.Errorf("a transaction lacks a part, which is in a gap. Name %s or an earlier time", feed.Date(date-1))
@@ -196,6 +227,17 @@ func (c *cutter) takeStep(step feed.Step) error {
 		}
 	}
 	return nil
+}
+
+func (c *cutter) leaveOut(records []change.Record, date cluster.Millis) {
+	if c.undo != nil {
+		c.undo.note(records, date)
+	}
+	for i := 0; i < len(records) && !c.past; i++ {
+		for _, key := range changedKeys(&records[i]) {
+			c.later[key] = true
+		}
+	}
 }
 
 // lacking returns the records of a step that the base lacks, and reports whether it has others.

@@ -70,6 +70,8 @@ type Restorer struct {
 type RestoreRules struct {
 	// Overwrite replaces a key that exists.
 	Overwrite bool
+	// Erase deletes a key whose entry has expired.
+	Erase bool
 	// Run, unless it is zero, keeps the collections that are being built apart from those of other runs.
 	Run uint64
 	// Lease is the ID of the run's, or zero. With one, clients' tokens are withheld until Job vouches for them.
@@ -131,6 +133,9 @@ func (r *Restorer) write(e *Entry, save func(*keyspace.Head) error) error {
 		return err
 	case r.x.HasExpired(end):
 		r.Expired++
+		if r.Erase && h.Exists() {
+			r.x.Remove(&h)
+		}
 	case h.Exists() && !r.Overwrite:
 		r.Kept++
 	default:

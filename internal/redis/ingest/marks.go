@@ -32,6 +32,8 @@ type Mark struct {
 type Load struct {
 	// Overwrite replaces a key that exists.
 	Overwrite bool
+	// Erase also deletes a key whose entry has expired. It needs cluster.Format8.
+	Erase bool
 	// Run, unless it is zero, keeps the collections that are being built apart from those of other runs.
 	Run uint64
 	// Mark, unless it is zero, is stored for the Stream along with the keys. They are not written if the Stream has got so far already.
@@ -46,6 +48,9 @@ func (l *Load) encode() []byte {
 	if l.Overwrite {
 		word = []byte("true")
 	}
+	if l.Erase {
+		word = []byte("erase")
+	}
 	if l.Run == 0 {
 		return word
 	}
@@ -54,7 +59,9 @@ func (l *Load) encode() []byte {
 
 func decodeLoad(b []byte) (l Load, err error) {
 	word, rest, more := bytes.Cut(b, []byte{' '})
-	if l.Overwrite = command.Is(word, "true"); !more {
+	l.Erase = command.Is(word, "erase")
+	l.Overwrite = l.Erase || command.Is(word, "true")
+	if !more {
 		return l, nil
 	}
 	r := codec.NewReader(rest)

@@ -13,7 +13,7 @@ import (
 // A key's entries must come in order, in any number of calls, and may be of any size.
 // The key is built out of sight, and appears whole with its last entry.
 func Restore(k command.Keyspace, shard cluster.HashRange, entries []command.Entry, how Load) (t command.Tally, err error) {
-	unmarked := Load{Overwrite: how.Overwrite, Run: how.Run, Stream: how.Stream, Lease: how.Lease} // for all requests but the last
+	unmarked := Load{Overwrite: how.Overwrite, Erase: how.Erase, Run: how.Run, Stream: how.Stream, Lease: how.Lease} // for all requests but the last
 	request, weight := command.Args{[]byte("_restore"), unmarked.encode()}, 0
 	send := func() error {
 		v, err := k.Ask(shard, true, request)
@@ -59,7 +59,7 @@ func restoreStep(x *command.Request, args command.Args) error {
 	if err != nil {
 		return err
 	}
-	r := command.NewRestorer(x, command.RestoreRules{Overwrite: how.Overwrite, Run: how.Run, Lease: how.Lease, Job: how.Stream.Job})
+	r := command.NewRestorer(x, command.RestoreRules{Overwrite: how.Overwrite, Erase: how.Erase, Run: how.Run, Lease: how.Lease, Job: how.Stream.Job})
 	for _, encoded := range args[2:] {
 		e, err := command.DecodeEntry(encoded)
 		if err != nil || e.Kind == command.ScriptEntry {
@@ -71,7 +71,7 @@ func restoreStep(x *command.Request, args command.Args) error {
 			return err
 		}
 	}
-	if err := r.Settle(isNew && r.Written > 0, r.Kept > 0); err != nil {
+	if err := r.Settle(isNew && (r.Written > 0 || (how.Erase && r.Expired > 0)), r.Kept > 0); err != nil {
 		return err
 	}
 	x.Out = resp.AppendInt(resp.AppendInt(resp.AppendArray(x.Out, 3), r.Written), r.Kept)
