@@ -1,8 +1,10 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,7 +29,7 @@ import (
 // These tests are of package follow. They are here since only this package can make a base without a cluster.
 // Segments and bases are written outside the bubbles of synctest, since their compressors are shared.
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +38,7 @@ func check(t *testing.T, err error) {
 
 // origin is one shard that ships to a place. Its clock stands at the start of a synctest bubble's.
 type origin struct {
-	*testing.T
+	testing.TB
 	place  backup.Dir
 	shard  *commandtest.Shard
 	random *rand.Rand
@@ -49,8 +51,8 @@ var originSpec = cluster.Spec{ID: 7, Shards: 4, Cells: 1}
 
 const originTime cluster.Millis = 946_684_800_000
 
-func newOrigin(t *testing.T, seed uint64) *origin {
-	o := &origin{T: t, place: backup.Dir(t.TempDir()), shard: commandtest.NewShard(cluster.AllHashes), random: rand.New(rand.NewPCG(seed, 0))}
+func newOrigin(t testing.TB, seed uint64) *origin {
+	o := &origin{TB: t, place: backup.Dir(t.TempDir()), shard: commandtest.NewShard(cluster.AllHashes), random: rand.New(rand.NewPCG(seed, 0))}
 	o.shard.Fed = func(records []byte) {
 		o.index++
 		o.steps = append(o.steps, feed.Step{{Index: o.index, Records: records}})
@@ -88,7 +90,7 @@ func (o *origin) work(requests int) {
 
 func (o *origin) ship(h feed.Header) {
 	h.Cluster, h.Through, h.CursorsIn = originSpec.ID, originTime+cluster.Millis(o.chain.Next()), o.chain.Next()
-	check(o.T, o.chain.Write(o.Context(), &feed.Segment{Header: h, Steps: o.steps}))
+	check(o.TB, o.chain.Write(o.Context(), &feed.Segment{Header: h, Steps: o.steps}))
 	o.steps = nil
 }
 
@@ -96,12 +98,12 @@ func (o *origin) ship(h feed.Header) {
 func (o *origin) base() {
 	o.work(30)
 	var entries []command.Entry
-	check(o.T, command.ExportRows(&rows.Overlay{Top: o.shard.Rows, Base: rows.Empty{}}, o.shard.Span, func(e *command.Entry) error {
+	check(o.TB, command.ExportRows(&rows.Overlay{Top: o.shard.Rows, Base: rows.Empty{}}, o.shard.Span, func(e *command.Entry) error {
 		own, err := command.DecodeEntry(e.Append(nil))
 		entries = append(entries, own)
 		return err
 	}))
-	backup.AddBase(o.T, o.place, originSpec, o.chain.Next()-1, o.index, entries)
+	backup.AddBase(o.TB, o.place, originSpec, o.chain.Next()-1, o.index, entries)
 }
 
 func (o *origin) run(segments int) {
@@ -338,4 +340,44 @@ func TestASpareFollowerStandsByUntilTheOtherIsSilent(t *testing.T) {
 		check(t, errors.Join(err, <-ended))
 		s.want(t, contentsOf(t, o.shard), true)
 	})
+}
+
+// instant is a cluster that takes every change after a delay, and keeps none.
+type instant struct{ *commandtest.Cluster }
+
+func (c instant) Submit(calls ...router.Call) {
+	if call := calls[0]; bytes.Contains(call.Body[:min(len(call.Body), 16)], []byte("_follow")) {
+		time.AfterFunc(10*time.Millisecond, func() { call.Done(router.Result{Body: []byte("+OK\r\n")}) })
+		return
+	}
+	c.Cluster.Submit(calls...)
+}
+
+// BenchmarkFollower shows what one follower carries if its cluster is no limit.
+func BenchmarkFollower(b *testing.B) {
+	const segments, changes = 5, 100_000
+	o := newOrigin(b, 0)
+	o.base()
+	o.run(1)
+	value, dice := make([]byte, 1024), rand.NewChaCha8([32]byte{})
+	for range segments {
+		for i := range changes {
+			_, _ = dice.Read(value)
+			o.shard.Evaluate(originTime, true, command.Body([]string{"set", fmt.Sprint("cart:", i), string(value)}))
+		}
+		o.ship(feed.Header{})
+	}
+	o.ship(feed.Header{End: true})
+	o.shard = nil
+	for b.Loop() {
+		to := &follow.Target{Cluster: instant{commandtest.NewCluster(2048)}, Parallel: 1024, Patience: time.Hour, Tell: func(string) {}}
+		region := &follow.Region{From: o.place, To: to}
+		ctx, stop := context.WithCancel(b.Context())
+		go func() { _ = region.Run(ctx) }()
+		for !region.Status().Ended {
+			time.Sleep(time.Millisecond)
+		}
+		stop()
+	}
+	b.ReportMetric(float64(b.N*segments*changes)/b.Elapsed().Seconds(), "changes/s")
 }

@@ -168,54 +168,84 @@ func (r *Region) applySegments(ctx context.Context) error {
 			return err
 		}
 	}
+	// While one segment is written, the next is made into changes, and the one after that is fetched and decoded.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The next segment is fetched and decoded while the last is applied.
-	segments, failed := make(chan *feed.Segment), make(chan error, 1)
-	go func() { failed <- backup.ReadSegments(ctx, r.From, p.Segment, r.options(), segments) }()
-	for {
-		select {
-		case err := <-failed:
-			if errors.Is(err, feed.ErrPruned) {
-				r.To.tellf("The cluster is too far behind: %v.", err)
-				return errNeedsBase
-			}
+	segments, rounds := make(chan *feed.Segment), make(chan round)
+	var failure error
+	go func() {
+		defer close(segments)
+		failure = backup.ReadSegments(ctx, r.From, p.Segment, r.options(), segments)
+	}()
+	go prepareRounds(ctx, r.newSink(p.Position), base, segments, rounds)
+	for round := range rounds {
+		if err := r.applyRound(ctx, &round); err != nil || round.End {
 			return err
-		case segment := <-segments:
-			if err := r.applySegment(ctx, segment, base); err != nil || segment.End {
-				return err
-			}
-			if r.current().Base == "" {
-				base = nil
-			}
+		}
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if errors.Is(failure, feed.ErrPruned) {
+		r.To.tellf("The cluster is too far behind: %v.", failure)
+		return errNeedsBase
+	}
+	return failure
+}
+
+// round is a segment that has been made into changes.
+type round struct {
+	feed.Header
+	sink    *sink
+	changes int
+	// pastBase means that no later segment has a change that the base has too.
+	pastBase bool
+	failure  error
+}
+
+// prepareRounds goes on from an empty sink, and leaves out what a base has, unless that is nil. It closes its output when its input or the context ends.
+func prepareRounds(ctx context.Context, start *sink, base *backup.Manifest, segments <-chan *feed.Segment, to chan<- round) {
+	defer close(to)
+	position := start.position
+	for segment := range segments {
+		next := round{Header: segment.Header, sink: newSink(start.to, start.author, position)}
+		for i := 0; i < len(segment.Steps) && next.failure == nil && len(segment.Gaps) == 0; i++ {
+			next.changes += len(segment.Steps[i])
+			next.failure = next.sink.addStep(segment.Steps[i], base)
+		}
+		if base != nil && !base.MayOverlapAfter(&segment.Header) {
+			base = nil
+		}
+		position, next.pastBase = next.sink.position, base == nil
+		select {
+		case to <- next:
+		case <-ctx.Done():
+			return
 		}
 	}
 }
 
-// applySegment leaves out what a base has, unless that is nil. It applies nothing of a segment with a gap.
-func (r *Region) applySegment(ctx context.Context, segment *feed.Segment, base *backup.Manifest) error {
-	if len(segment.Gaps) > 0 {
-		r.To.tellf("Segment %d has a gap: %v.", segment.Number, segment.Gaps[0])
-		r.update(func(p *feedPlan, _ *RegionStatus) { p.Gaps = segment.Gaps[:min(len(segment.Gaps), mostGapsKept)] })
+// applyRound applies nothing of a segment with a gap.
+func (r *Region) applyRound(ctx context.Context, round *round) error {
+	if len(round.Gaps) > 0 {
+		r.To.tellf("Segment %d has a gap: %v.", round.Number, round.Gaps[0])
+		r.update(func(p *feedPlan, _ *RegionStatus) { p.Gaps = round.Gaps[:min(len(round.Gaps), mostGapsKept)] })
 		return errNeedsBase
 	}
-	s, changes := r.newSink(r.current().Position), 0
-	for _, step := range segment.Steps {
-		changes += len(step)
-		if err := s.addStep(step, base); err != nil {
-			return fmt.Errorf("segment %d: %w", segment.Number, err)
-		}
+	err := round.failure
+	if err == nil {
+		err = round.sink.flush(ctx)
 	}
-	if err := s.flush(ctx); err != nil {
-		return fmt.Errorf("segment %d: %w", segment.Number, err)
+	if err != nil {
+		return fmt.Errorf("segment %d: %w", round.Number, err)
 	}
 	r.update(func(p *feedPlan, status *RegionStatus) {
-		p.Segment, p.Position, p.Through = segment.Number+1, s.position, max(p.Through, segment.Through)
-		p.Ended, p.Forced = segment.End, segment.Forced
-		if base != nil && !base.MayOverlapAfter(&segment.Header) {
+		p.Segment, p.Position, p.Through = round.Number+1, round.sink.position, max(p.Through, round.Through)
+		p.Ended, p.Forced = round.End, round.Forced
+		if round.pastBase {
 			p.Base = ""
 		}
-		status.Changes += int64(changes)
+		status.Changes += int64(round.changes)
 	})
 	return nil
 }
@@ -239,7 +269,9 @@ func (s *sink) addRecord(r *change.Record) error {
 	}
 	if r.Kind == change.Entire {
 		e, err := command.DecodeEntry(r.Body)
-		if err == nil {
+		if err == nil && e.Weight() <= command.RestoreWeight {
+			s.add(ingest.ChangeOfEntry(&e, r.Body))
+		} else if err == nil {
 			s.put(&e)
 		}
 		return err

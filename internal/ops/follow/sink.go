@@ -83,14 +83,14 @@ func (s *sink) flushKey(ctx context.Context, key []byte) error {
 }
 
 func (s *sink) flushSome(ctx context.Context, chosen func(cluster.ShardID, queue) bool) error {
-	var changes []ingest.Change
+	var queues [][]ingest.Change
 	for root, q := range s.pending {
 		if chosen(root, q) {
-			changes, s.weight = append(changes, q.changes...), s.weight-q.weight
+			queues, s.weight = append(queues, q.changes), s.weight-q.weight
 			delete(s.pending, root)
 		}
 	}
-	return byShard(ctx, s.to, changes, func(c ingest.Change) uint64 { return c.Hash }, s.send)
+	return byShard(ctx, s.to, slices.Concat(queues...), func(c ingest.Change) uint64 { return c.Hash }, s.send)
 }
 
 func (s *sink) send(ctx context.Context, shard cluster.HashRange, changes []ingest.Change) (err error) {

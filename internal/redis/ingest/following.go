@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"math"
 
@@ -101,7 +102,11 @@ func (a Author) SavePlan(position uint64, plan []byte) command.Args {
 // Apply is a write that makes those of some changes which the shard lacks, or fails and makes none.
 // The shard must have all the part's earlier ones.
 func (a Author) Apply(changes []Change) command.Args {
-	var b []byte
+	size := 0
+	for i := range changes {
+		size += binary.MaxVarintLen64 + 1 + len(changes[i].encoded)
+	}
+	b := make([]byte, 0, size)
 	for i := range changes {
 		c := &changes[i]
 		b = append(codec.AppendUints(b, c.Position, codec.Flag(c.Partial)), c.encoded...)
@@ -178,9 +183,18 @@ func ChangeBy(db command.DB, key []byte, args command.Args) Change {
 func ChangesOf(e *command.Entry, tokens ...[]byte) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		e.Pieces(func(piece command.Entry) bool {
-			return yield(Change{Hash: e.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: command.Append([]byte{ofEntry}, append(command.Args{piece.Append(nil)}, tokens...)...)})
+			return yield(changeOfPiece(&piece, piece.Append(nil), tokens...))
 		})
 	}
+}
+
+// ChangeOfEntry returns the one change of an entry that weighs no more than command.RestoreWeight, given its encoding.
+func ChangeOfEntry(e *command.Entry, encoded []byte) Change { return changeOfPiece(e, encoded) }
+
+func changeOfPiece(piece *command.Entry, encoded []byte, tokens ...[]byte) Change {
+	words := append(command.Args{encoded}, tokens...)
+	room := make([]byte, 0, 1+command.EncodedLen(words))
+	return Change{Hash: piece.Hash(), Partial: piece.More, Weight: piece.Weight(), encoded: command.Append(append(room, ofEntry), words...)}
 }
 
 // Timeless returns a read that runs another as if no lifetime had ended.
