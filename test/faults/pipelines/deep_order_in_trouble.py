@@ -175,6 +175,7 @@ def story():
     for name in fleet.processes:
         expect("\npanic:" not in (log := log_of(fleet, name)) and "\nfatal error:" not in log, f"{name} crashed: {log[log.find('panic:'):][:2000]}")
     expect(recorder.returncode == 0, said.partition("given_test.go")[2][:300] or said[-300:])
+    expect("do not understand" not in said, "a gateway of the last release could not understand a node")
     if "feed" in MODES:
         consumer = Consumer(feed)
         expect((done := consumer.catch_up()).returncode == 0, f"`changes` said {done.stderr[-300:]}")
