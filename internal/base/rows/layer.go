@@ -18,6 +18,8 @@ type Layer struct {
 	unsorted    []Change
 	hasUnsorted atomic.Bool
 	sorting     sync.Mutex
+	// greatest is the highest start that it has been given. It only chooses how to insert.
+	greatest uint64
 }
 
 // maxUnsorted bounds what a read may have to sort first, to a fraction of a millisecond.
@@ -64,7 +66,7 @@ func (l *Layer) sorted() *btree.BTreeG[item] {
 			if next := itemOf(c); next.start == last {
 				l.tree.SetHint(next, &near)
 			} else {
-				l.tree.Set(next)
+				l.insert(next)
 				last = next.start
 			}
 		}
@@ -77,8 +79,18 @@ func (l *Layer) sorted() *btree.BTreeG[item] {
 
 // Set records a change, and returns the one it replaces.
 func (l *Layer) Set(c Change) (old Change, replaced bool) {
-	was, replaced := l.sorted().Set(itemOf(c))
+	l.sorted()
+	was, replaced := l.insert(itemOf(c))
 	return was.Change, replaced
+}
+
+// insert spares the search for rows that come in order, as in a restore.
+func (l *Layer) insert(next item) (was item, replaced bool) {
+	if next.start <= l.greatest {
+		return l.tree.Set(next)
+	}
+	l.greatest = next.start
+	return l.tree.Load(next)
 }
 
 // Forget takes a key's change out of the layer, uncovering what lies below.
