@@ -55,15 +55,13 @@ func (s *Store) survey() survey {
 
 // chooseFilters shares the cache out anew. The catalog must be locked.
 func (s *Store) chooseFilters() {
-	s.cache.ChooseFilters(func(yield func(*table.Table) bool) {
-		for _, v := range s.catalog.shards {
-			for _, t := range v.tables {
-				if !yield(t) {
-					return
-				}
-			}
-		}
-	})
+	var indexes int64
+	var large []*table.Table
+	for _, v := range s.catalog.shards {
+		indexes += v.measure().indexBytes
+		large = append(large, v.measure().large...)
+	}
+	s.cache.ChooseFilters(indexes, large)
 }
 
 // review wakes the compactors that have work. The catalog must be locked.
@@ -118,14 +116,15 @@ func (s *Store) takeMerges(worker int) (batch []merge) {
 	if s.stopping() {
 		return nil
 	}
-	size := int64(0)
+	size, taken := int64(0), map[*version]bool{}
 	for _, m := range s.survey().merges[worker] {
 		if size += m.tables.Size(); len(batch) > 0 && size > min(batchBytes, (s.Free()-s.merging.Load())/2) {
 			break
 		}
-		if slices.ContainsFunc(batch, func(other merge) bool { return other.of == m.of }) {
+		if taken[m.of] {
 			continue
 		}
+		taken[m.of] = true
 		for _, t := range m.tables {
 			s.busy[t] = true
 		}

@@ -17,7 +17,7 @@ func (o *opened) sharesPrefixes() bool {
 // Garbage is counted in whole keys, and may be more than the tables take.
 func TestAMergeOfSharedPrefixesIsNotTakenToNeedNoRoom(t *testing.T) {
 	sized := func(rowBytes, size int64) *table.Table {
-		return &table.Table{Layout: table.Layout{RowBytes: rowBytes, Parts: []table.Part{{End: size}}}}
+		return &table.Table{Layout: table.Layout{RowBytes: rowBytes, Parts: []table.Part{{End: size}}}, File: new(file)}
 	}
 	v := &version{rowBytes: 1000, tables: table.Stack{sized(1000, 1000), sized(3000, 1000)}}
 	if size := (&merge{of: v, tables: v.tables}).size(); size < v.rowBytes {

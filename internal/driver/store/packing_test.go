@@ -61,7 +61,7 @@ func TestAShardIsSaidToTakeWhatItsLiveRowsDo(t *testing.T) {
 // Or on a full disk the merge that would free most space is never begun.
 func TestAMergeOfCompressedGarbageNeedsRoomForItsLiveRows(t *testing.T) {
 	quarter := func() *table.Table {
-		return &table.Table{Layout: table.Layout{RowBytes: 4000, SavedBytes: 3000, Parts: []table.Part{{End: 1000}}}}
+		return &table.Table{Layout: table.Layout{RowBytes: 4000, SavedBytes: 3000, Parts: []table.Part{{End: 1000}}}, File: new(file)}
 	}
 	v := &version{rowBytes: 4000, tables: table.Stack{quarter(), quarter(), quarter()}}
 	if size := (&merge{of: v, tables: v.tables}).size(); size != 1000 || v.garbage() != 2000 {

@@ -91,16 +91,29 @@ type measures struct {
 	of *version
 	// rowBytes is as Stack.RowBytes. All is the space that those rows take, and live that of the ones which a reader would find.
 	rowBytes, all, live int64
-	// depth is as if no table were busy.
+	// depth is as if no table were busy, or zero if there are too few for a merge.
 	depth float64
+	// files has that of each table, and large the tables that have FilterBytes.
+	files      []*file
+	large      []*table.Table
+	indexBytes int64
 }
 
 // measure needs the catalog's lock.
 func (v *version) measure() *measures {
 	if v.measures.of != v {
-		_, depth := surveyor{}.deepest(v, math.MaxInt64)
-		rowBytes := v.tables.RowBytes()
-		v.measures = measures{v, rowBytes, packedBytes(v.tables, rowBytes), packedBytes(v.tables, v.rowBytes), depth}
+		m := measures{of: v, rowBytes: v.tables.RowBytes(), indexBytes: v.tables.IndexBytes(), files: make([]*file, len(v.tables))}
+		m.all, m.live = packedBytes(v.tables, m.rowBytes), packedBytes(v.tables, v.rowBytes)
+		if len(v.tables) >= compactDepth {
+			_, m.depth = surveyor{}.deepest(v, math.MaxInt64)
+		}
+		for i, t := range v.tables {
+			m.files[i] = fileOf(t)
+			if t.FilterBytes > 0 {
+				m.large = append(m.large, t)
+			}
+		}
+		v.measures = m
 	}
 	return &v.measures
 }
@@ -231,6 +244,9 @@ func (s surveyor) forGarbage(v *version) merge {
 // forLookups gently merges a shard's tables whose filters the cache has no room for. Each new one joins the one before. The oldest
 // joins them once that has cost about as much as rewriting it, which makes the sum of both costs least.
 func (s surveyor) forLookups(v *version) merge {
+	if len(v.measure().large) <= mostUnfiltered {
+		return merge{}
+	}
 	var unfiltered []int
 	for i, t := range v.tables {
 		if !t.Filtered() {
@@ -253,11 +269,13 @@ func (s surveyor) forLookups(v *version) merge {
 
 // forSparseFiles moves tables out of shared files that are largely unused, so that those can go.
 func (s surveyor) forSparseFiles(v *version) merge {
-	inSparse := func(t *table.Table) bool {
-		f := fileOf(t)
+	isSparse := func(f *file) bool {
 		return f.suspect || (f.sparse(2*s.allowed) && (s.now.Sub(f.shrunk) >= settleTime || s.allowed == leastGarbage))
 	}
-	m := merge{of: v, tables: s.firstRun(v, inSparse), overdue: 1, urgency: s.urgency}
+	if !slices.ContainsFunc(v.measure().files, isSparse) {
+		return merge{}
+	}
+	m := merge{of: v, tables: s.firstRun(v, func(t *table.Table) bool { return isSparse(fileOf(t)) }), overdue: 1, urgency: s.urgency}
 	for _, t := range m.tables {
 		m.overdue = max(m.overdue, (1-2*s.allowed)/(1-fileOf(t).unusedShare()))
 	}
@@ -307,8 +325,8 @@ func (f *file) sparse(share float64) bool {
 func unusedBytes(versions []*version) (unused int64) {
 	counted := map[*file]bool{}
 	for _, v := range versions {
-		for _, t := range v.tables {
-			if f := fileOf(t); f.size > f.used && !counted[f] {
+		for _, f := range v.measure().files {
+			if f.size > f.used && !counted[f] {
 				unused, counted[f] = unused+f.size-f.used, true
 			}
 		}

@@ -106,7 +106,7 @@ func TestALookupReadsOnlyRowsThoughTheFiltersDoNotFit(t *testing.T) {
 	for i := range 4 {
 		stack = append(write(t, w, valuesOf(loadgen.Noise, oldest+i*newer, newer/2, 40)), stack...)
 	}
-	cache.ChooseFilters(slices.Values(stack))
+	cache.ChooseFilters(stack.IndexBytes(), stack)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2 {
 		file.reads = 0

@@ -2,7 +2,6 @@ package table
 
 import (
 	"hash/crc32"
-	"iter"
 	"math"
 )
 
@@ -57,16 +56,22 @@ func (t *Table) forgetFilters() {
 	}
 }
 
-// ChooseFilters decides which of all the cache's tables are Filtered: the smallest, as far as their filters fit beside all indexes.
-// Those are the newest, which most lookups pass on their way to another.
-func (c *Cache) ChooseFilters(tables iter.Seq[*Table]) {
+// IndexBytes is what the tables' indexes take of a cache.
+func (s Stack) IndexBytes() (bytes int64) {
+	for _, t := range s {
+		for _, p := range t.Parts {
+			bytes += p.End - p.Index + blockOverhead
+		}
+	}
+	return bytes
+}
+
+// ChooseFilters decides which of the cache's tables that have FilterBytes are Filtered: the smallest, as far as their filters
+// fit beside the indexes of all tables. Those are the newest, which most lookups pass on their way to another.
+func (c *Cache) ChooseFilters(indexes int64, tables []*Table) {
 	const classesPerDoubling = 16
 	var bySize [64 * classesPerDoubling]struct{ sum, largest int64 }
-	indexes := int64(0)
-	for t := range tables {
-		for _, p := range t.Parts {
-			indexes += p.End - p.Index + blockOverhead
-		}
+	for _, t := range tables {
 		if t.FilterBytes > 0 {
 			class := &bySize[int(math.Log2(float64(t.FilterBytes))*classesPerDoubling)]
 			class.sum += t.FilterBytes + int64(len(t.Parts))*blockOverhead

@@ -51,8 +51,11 @@ func (s Stack) Scan(span rows.Span, visit func(key, value []byte) bool) error {
 
 // Get returns a row's value, or nil if there is none. It must not be changed.
 func (s Reader) Get(key []byte) ([]byte, error) {
-	hash := xxhash.Sum64(key)
+	hash, start := xxhash.Sum64(key), startOf(key)
 	for _, t := range s.Stack {
+		if t.Top != 0 && start > t.Top {
+			continue
+		}
 		c := cursor{table: t, largest: s.Largest}
 		switch found := c.find(key, hash); {
 		case c.err != nil:

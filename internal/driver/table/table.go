@@ -39,6 +39,15 @@ type Layout struct {
 	// FilterBytes sums the filters that have blocks of their own, and SavedBytes what compression has taken off the others.
 	FilterBytes int64 `cbor:"5,keyasint,omitempty"`
 	SavedBytes  int64 `cbor:"6,keyasint,omitempty"`
+	// Top is the startOf its last key, or zero if that is not known. Keys that come in order, as in a restore, are above all stored ones.
+	Top uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// startOf returns a key's first eight bytes, as a number that sorts as they do.
+func startOf(key []byte) uint64 {
+	var start [8]byte
+	copy(start[:], key)
+	return binary.BigEndian.Uint64(start[:])
 }
 
 func (l *Layout) format() Format {

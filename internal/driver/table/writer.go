@@ -199,6 +199,9 @@ func (w *Writer) End(dst Stack) (Stack, error) {
 	if err == nil && w.partOpen {
 		err = w.endPart()
 	}
+	if w.format >= Compressed {
+		w.table.Top = startOf(w.last)
+	}
 	if !w.table.Filtered() {
 		w.table.forgetFilters() // those of its first parts, when it was still small
 	}
