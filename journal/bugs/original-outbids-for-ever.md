@@ -1,4 +1,4 @@
-# An original and its admitted copy both stay for ever (open in part)
+# An original and its admitted copy both stay for ever
 
 **Found by** `TestACopyOfAWholeCellGivesWayOnContact` with `-timing 1` at `e31ddf73`, and in about one deal of sixteen.
 
@@ -9,7 +9,10 @@ It finds no majority of that configuration which can do without it, and so takes
 
 **Fix.** A doubtful replica is not needed if its twin is admitted in a later configuration of the same era. The shard's log has then admitted the twin in its place.
 
-**What is left.** I expected that to mend the deal that showed it, and it did not. There the whole cell had been off, so the shards had listed a revival, and were in another era than the original.
-It then cannot tell them from former selves that clones have elected, beside which it may hold the only copy of a write. So it rightly stays. To end that, it would have to fetch their log though its id leads to the twin.
+**After a revival.** I expected that to mend the deal that showed it, and it did not. There the whole cell had been off, so the shards had listed a revival, and were in another era than the original.
+It could not tell them from former selves that clones have elected, beside which it may hold the only copy of a write.
 
-**Test.** `TestAnOriginalGivesWayToACopyWhoseShardHasMovedOn`, which failed before. What is left has only that deal.
+But its twin can say which it is. Copies never elect, so a twin with another seal was admitted by the shard itself, or on an operator's word. Twins now name their seals, and the original gives way to a copy in a later era of its own history.
+Beside a clone that nothing tells apart it still stays, and so it does if the two histories have parted.
+
+**Test.** `TestAnOriginalGivesWayToACopyWhoseShardHasMovedOn` and `TestAnOriginalGivesWayToACopyWhoseCellHasLostPower`. Each failed before its fix.

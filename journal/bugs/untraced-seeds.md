@@ -90,9 +90,17 @@ They ran on the newest code while takeover, rounds, the one executor, stand-ins 
 | `-upgrade` | `e60f3f5b` 772, `df1c2a48` 691, `7a3a3cfa` 651, `1befb62e` 737, `9a2e2174` 370 | 3,221 | 5, all at the first, by a panic in the simulation itself |
 | `-feed` | `aeeacba0` 396, `9c9d7f31` 446, `2a3789ae` 285, `3adeebc9` 329, `2e9ee2be` 317 | 1,773 | 1, 2 and 2 at the first three, by [two checks that were wrong](../changed-tests/feed.md) |
 
-These two are open:
+Two of those failed:
 
 | Seed | Commit | What failed | Cause |
 |---|---|---|---|
-| 33578390190 | `bc6012a0` | Two machines run as one node | [Lone twins](lone-twins.md) in a cell that was still gathering machines, whose addresses were then swapped. Neither holds a replica |
-| 33580230828 | `9eac9a09` | No leader | A wave took four of six machines, and three of their replacements lost power 6 s later. The atlas still lists the four, which no table has, so they count as later machines that must be heard. The row keeps them for as long as a shard has no leader. It is one more [needless wait](orderly-reboot-waits-for-others.md) |
+| 33578390190 | `bc6012a0` | Two machines run as one node | Open. [Lone twins](lone-twins.md) in a cell that was still gathering machines, whose addresses were then swapped. Neither holds a replica. It passes in four deals on later code, by luck |
+| 33580230828 | `9eac9a09` | No leader | Mended. [Newcomers awaited machines that had left before they joined](orderly-reboot-waits-for-others.md) |
+
+## The four open seeds of `e31ddf73`, on later code
+
+31400019108, 31400006858 and 31400008688 pass in four deals each at `eaa006ab`. Nothing was done for them.
+
+31400010424 fails in all four. Every machine has a notice, and disks are nearly full. A shard gives up a voter that has a week left, though another of its three voters has 7 s, and so it parks.
+It can drop that voter only for another shard's first copy. But the deadlines of all other shards' last copies are 12 minutes away or more.
+[The terms](../../docs/guarantees.md#terms) allow that trade, and the bound does not. The remedy is in `planner/room.go`: of the shards that could make room, prefer one whose other voters last longest. It was not built.

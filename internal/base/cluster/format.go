@@ -20,6 +20,7 @@ const Format7 Format = 7
 //   - a follower's command _stamp, and wipes that spare later stamps
 //   - an undo's writes, which delete keys
 //   - the follow of a feed: its changes of records, tokens and scripts, its wipe of those, and the stage of a retired shard
+//   - the seal of a replica that a twin is told of
 //   - the replaced machines in a node's identity, and stop records that need every witness
 //   - the feed of changes: its rows, its part of the ledger, its items in entries, and the edits that a transaction stages
 //   - a gateway's roll calls and urges, by which a waiting call replaces its leader

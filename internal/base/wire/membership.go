@@ -51,6 +51,8 @@ type AdmittedReplica struct {
 	Shard   cluster.ShardID `cbor:"1,keyasint,omitempty"`
 	Version uint64          `cbor:"2,keyasint,omitempty"`
 	History cluster.History `cbor:"3,keyasint,omitzero"`
+	// Seal is that of its disk. Before format 8 it is left out.
+	Seal cluster.Seal `cbor:"4,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

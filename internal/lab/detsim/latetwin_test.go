@@ -9,6 +9,18 @@ import (
 // A voter is off while its copy is admitted, and while three other voters are replaced. Frames for its id go on reaching the copy,
 // which the shard then needs.
 func TestAnOriginalGivesWayToACopyWhoseShardHasMovedOn(t *testing.T) {
+	meetAdmittedCopy(t, func(*stage) {})
+}
+
+// The same, but the shard has also listed a revival that the original does not know.
+func TestAnOriginalGivesWayToACopyWhoseCellHasLostPower(t *testing.T) {
+	meetAdmittedCopy(t, func(s *stage) {
+		s.cutPowerOf(s.running())
+		s.pass(10 * time.Second)
+	})
+}
+
+func meetAdmittedCopy(t *testing.T, meanwhile func(*stage)) {
 	inStory(t, func(t *testing.T, s *stage) {
 		original := s.followers[0]
 		s.crash(original)
@@ -22,6 +34,7 @@ func TestAnOriginalGivesWayToACopyWhoseShardHasMovedOn(t *testing.T) {
 			}
 		}
 		s.pass(5 * time.Second)
+		meanwhile(s)
 		s.holdCopies()
 		others := slices.DeleteFunc(s.voters(s.shard), func(m *machine) bool { return m.id == original.id || m == s.leader(s.shard) })
 		s.sever(hostsOf(others[:2])...)
