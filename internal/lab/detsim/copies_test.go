@@ -83,8 +83,9 @@ func TestACopyOfAWholeCellGivesWayOnContact(t *testing.T) {
 				mend()
 				// Once most originals run, they rightly admit the copy of one that is still off.
 				replaced := map[*machine]bool{}
+				off := slices.Clone(taken.of)
 				s.await(time.Minute, func() bool {
-					off := slices.DeleteFunc(slices.Clone(taken.of), (*machine).up)
+					off = slices.DeleteFunc(off, (*machine).up)
 					for _, m := range off {
 						replaced[m] = len(off) <= len(taken.of)/2 && m.twin.up() && slices.ContainsFunc(m.twin.node.Replicas(), isAdmitted)
 					}
