@@ -31,6 +31,26 @@ func TestLeadersEvenOutWithinAMinute(t *testing.T) {
 	}
 }
 
+func TestAMachineThatKeepsBeingTakenOverIsHandedNoLeads(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, layout{pools: []int{1, 1, 1, 1, 1, 1}, shards: 300, bytes: mb, linkRate: 1000 * mbit})
+	m.run(time.Minute)
+	pausing := m.seats()[0]
+	for range 24 {
+		lost := 0
+		for _, s := range m.sets {
+			if s.leader == pausing && lost < 2 {
+				heir := slices.IndexFunc(s.config.Members, func(member cluster.Member) bool { return member.Node != pausing.ID })
+				m.elect(s, m.byID[s.config.Members[heir].Node])
+				lost++
+			}
+		}
+		left := m.leaders()(pausing)
+		m.run(time.Second)
+		atMost(t, "its leaders", m.leaders()(pausing), left)
+	}
+}
+
 func TestAFewBusyShardsMoveOnlyATrickleOfLeaders(t *testing.T) {
 	t.Parallel()
 	m := newModel(t, layout{pools: []int{4, 4, 4, 4, 4, 4}, shards: 900, bytes: mb, linkRate: 1000 * mbit})
