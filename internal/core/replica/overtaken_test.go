@@ -60,6 +60,17 @@ func TestAWriteThatWasOvertakenGoesBackToItsGateway(t *testing.T) {
 	}
 }
 
+func TestANewLeaderTakesAWriteThatWasSentAfterAllInItsLog(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	w.arrives("1", w.attempt(1, "SET k old"), "OK")
+	w.run(time.Second)
+	waiting := w.attempt(1, "SET k new")
+	w.do("transfer", []string{"2"})
+	w.run(time.Second)
+	w.arrives("2", waiting, "OK")
+}
+
 func TestARepeatOfATakenWriteIsNotOvertaken(t *testing.T) {
 	w := newStory(t)
 	w.do("cluster", []string{"5", "5"})

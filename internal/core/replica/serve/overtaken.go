@@ -54,6 +54,12 @@ func (l *Leader) overtaken(q *request) bool {
 	return q.Leeway != 0 && q.Sent+q.Leeway < latest
 }
 
+// NoteLogged is for when the replica starts, and whenever its log takes an entry that may hold a write.
+func (s *Shard) NoteLogged() { s.loggedAt = s.front.now }
+
+// inheritSent takes in the writes of earlier leaders. The write that has brought a takeover about was sent later, and need not go back.
+func (l *Leader) inheritSent() { l.sent.note(l.front.time.Add(l.shard.loggedAt - l.front.now)) }
+
 // noteSent takes in a write that has its place in the log.
 func (l *Leader) noteSent(q *request) {
 	sent := min(q.Sent, l.front.time) // or one clock that is ahead would send everybody's writes back
