@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -31,6 +32,35 @@ func TestWritesGoAroundAStoppedVoterAtNoCost(t *testing.T) {
 	team.members[4].stopped = true // its stand-in
 	if _, waiting := cost(); waiting > calmWaiting || team.members[0].replication.Late(team.members[0].Roster.Get(stopped.self().ID)) || team.members[0].Replica(0).Term() != term {
 		t.Errorf("it is not back in its team: %d writes wait", waiting)
+	}
+}
+
+func TestWritesGoAroundAVoterWhoseRoundTripsLag(t *testing.T) {
+	team := newTeam(t, 1, 1)
+	prompt := map[cluster.NodeID]bool{}
+	team.spy = func(f *wire.Frame) {
+		for _, m := range f.Shard {
+			prompt[f.To] = prompt[f.To] || (m.Kind == wire.Append && !m.Leisurely)
+		}
+	}
+	leader := team.members[0].Roster
+	writeWithTrip := func(toSecond cluster.Millis) {
+		for range 200 {
+			clear(prompt)
+			for id, trip := range map[cluster.NodeID]cluster.Millis{2: toSecond, 3: 1, 4: 1, 5: 1} {
+				wall := storyEpoch.Add(team.now)
+				leader.Time(leader.Get(id), &wire.Frame{Header: wire.Header{Wall: wall, Echo: wire.EchoOf(trip)}}, wall)
+			}
+			team.step(1)
+		}
+	}
+	writeWithTrip(15)
+	if prompt[2] || !prompt[3] || !prompt[5] {
+		t.Errorf("while node 2 lags, a write goes at once to %v", prompt)
+	}
+	writeWithTrip(1)
+	if !prompt[2] || !prompt[3] || prompt[5] {
+		t.Errorf("afterwards, a write goes at once to %v", prompt)
 	}
 }
 

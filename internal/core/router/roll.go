@@ -33,6 +33,8 @@ type presence struct {
 	end      wire.LogEnd
 	at       time.Duration
 	patience time.Duration
+	// tardy means that it took much longer than the first to answer.
+	tardy bool
 }
 
 // take takes in a voter's answer.
@@ -48,7 +50,8 @@ func (l *roll) take(voter *peer, rank int, reply *wire.Reply, now time.Duration)
 		l.chair = voter // of two candidates, the first keeps the calls
 	case reply.Status == wire.Present && !repeated:
 		end := wire.LogEnd{Term: reply.Presence.LogTerm, Index: reply.Index}
-		l.present = append(l.present, presence{voter, rank, end, now, reply.Presence.Patience.Sub(0)})
+		tardy := len(l.present) > 0 && now-l.othersAsked > 2*(l.present[0].at-l.othersAsked)+leastGrace+voter.tick
+		l.present = append(l.present, presence{voter, rank, end, now, reply.Presence.Patience.Sub(0), tardy})
 	}
 }
 
@@ -66,7 +69,7 @@ func (l *roll) graceEnds() time.Duration {
 	return end
 }
 
-// heir returns the voter to urge, of those whose logs a majority would accept. All gateways rank them alike, so that votes seldom split.
+// heir returns the voter to urge, of those whose logs a majority would accept. Gateways rank them nearly alike, so that votes seldom split.
 func (l *roll) heir() *peer {
 	var best *presence
 	for i := range l.present {
@@ -89,11 +92,12 @@ func (l *roll) electable(candidate *presence) bool {
 }
 
 // before ranks a voter that should keep the lead first: a fit machine, and no anchor, which has far more shards than it could lead.
-// Then the longer log wins, since it needs no particular votes.
+// A tardy one would only be taken over again. Then the longer log wins, since it needs no particular votes.
 func (p *presence) before(other *presence) bool {
 	return cmp.Or(
 		cmp.Compare(other.voter.Health(), p.voter.Health()),
 		cmp.Compare(codec.Flag(p.voter.OnDemand), codec.Flag(other.voter.OnDemand)),
+		cmp.Compare(codec.Flag(p.tardy), codec.Flag(other.tardy)),
 		cmp.Compare(other.end.Term, p.end.Term),
 		cmp.Compare(other.end.Index, p.end.Index),
 		cmp.Compare(p.rank, other.rank),

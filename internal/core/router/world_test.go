@@ -37,6 +37,8 @@ type world struct {
 	dead            map[cluster.NodeID]bool
 	// delay is the time from a frame to its answer.
 	delay time.Duration
+	// lag is what some nodes take on top of that.
+	lag map[cluster.NodeID]time.Duration
 	// slowMap is how long the planner's pages take, if longer.
 	slowMap time.Duration
 	// answer, if set, replaces the leader's part. A nil reply is none.
@@ -181,7 +183,7 @@ func (w *world) Send(to cluster.Contact, sent *wire.Frame) {
 		}
 	}
 	if len(out.Control)+len(out.Replies) > 0 {
-		w.inFlight = append(w.inFlight, delivery{w.now + w.delay, out})
+		w.inFlight = append(w.inFlight, delivery{w.now + w.delay + w.lag[id], out})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/roster"
 )
 
-// A node measures how long it keeps others waiting, and sends no packet to do so.
+// A node measures how long it keeps others waiting, from the frames that come anyway.
 
 const (
 	// lagInterval is the time for which a figure is taken.
@@ -22,6 +22,8 @@ const (
 	lagMemory  = 3 * time.Second
 	// ownRank makes a machine go by its fourth worst figure, which one pause cannot reach.
 	ownRank = 4
+	// The network's figure takes round trips to leastTrips machines.
+	leastTrips = 2
 	// A machine remembers the highest that this has been for one to two peakSpans.
 	peakSpan = 15 * time.Second
 	// slowestLink, in bytes a second, stands in for a rate that is not stated.
@@ -151,7 +153,7 @@ func (j *Judge) tripsSince(since time.Duration, suspect cluster.NodeID) []time.D
 func (j *Judge) endInterval() (latest wire.Lag) {
 	l := &j.lag
 	trips := j.tripsSince(l.since, 0)
-	l.waits[network] = stat.NthLongest(trips, max(len(trips)/2+1, 2))
+	l.waits[network] = stat.NthLongest(trips, max(len(trips)/2+1, leastTrips))
 	if l.filledUntil > l.since {
 		clear(l.waits[:])
 	}

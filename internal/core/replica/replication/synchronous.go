@@ -19,7 +19,8 @@ import (
 //  2. The machine is marked late, and all of this node's shards choose another voter in its place.
 //  3. Its next acknowledgement clears the mark.
 //
-// A late machine is only asynchronous meanwhile, so this takes no verdict, no election and no further frame.
+// The same goes for a machine whose round trips lag, which may answer every write, and each of them late.
+// Such a machine is only asynchronous meanwhile, so this takes no verdict, no election and no further frame.
 
 // hedges is a node's writes that went at once to only some voters, in the order sent.
 type hedges struct {
@@ -40,9 +41,9 @@ type hedge struct {
 // Late reports whether a machine has kept a write waiting, and has acknowledged nothing since.
 func (n *Node) Late(p *roster.Peer) bool { return slices.Contains(n.hedges.late, p) }
 
-// Awaits reports whether a follower is late, or has yet to acknowledge this term, like a leader that has just been taken over.
+// Awaits reports whether a follower is late, lags, or has yet to acknowledge this term, like a leader that has just been taken over.
 func (l *Leader) Awaits(f *Follower) bool {
-	return l.node.Late(f.Peer) || (f.Match < l.first && f.ID != l.self)
+	return l.node.Late(f.Peer) || l.node.roster.Lags(f.Peer) || (f.Match < l.first && f.ID != l.self)
 }
 
 // OnPeerChange gives a machine of which there is news a fresh start.
