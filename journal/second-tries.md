@@ -85,4 +85,4 @@ An earlier set of 24 runs met a host with 25 to 45% stolen, and is left out.
 
 A voter is asked again as soon as it answers, however late. `second-tries-latest-trip.patch` has polls and leaders remember that for some round trips.
 It did nothing for `pause`. In `starved-boxes` writes' p99 was 37, 80 and 67 ms on three seeds, against 56, 147 and 117 on a slightly older build.
-The wait for queueing mended that storm first. The patch is untried on uneven hosts, where it should help, and on cold caches, where it should cost.
+The wait for queueing mended that storm first. On uneven hosts it did help, and [a form of it](passing-over.md) was kept later.
