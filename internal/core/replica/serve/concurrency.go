@@ -126,6 +126,16 @@ func (c *concurrency) held(row []byte) bool {
 	return latch != nil && latch.held
 }
 
+// queuesAtLatch reports whether any write waits for a row that a job holds.
+func (c *concurrency) queuesAtLatch() bool {
+	for _, latch := range c.latches {
+		if len(latch.waiting) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // acquire takes all of a request's rows, or else queues it behind one that is held.
 func (c *concurrency) acquire(q *request) bool {
 	for _, row := range q.rows {
