@@ -16,7 +16,7 @@ import (
 type initCommand struct {
 	Seed       []string      `required:"" placeholder:"HOST:PORT" help:"The seeds that the nodes were given."`
 	SecretFile string        `placeholder:"FILE" help:"The cluster's secret. Required off loopback."`
-	Shards     *uint32       `placeholder:"N" help:"Shards to begin with (default: 256, or 16 for each machine)."`
+	Shards     *uint32       `placeholder:"N" help:"Shards to begin with (default: 16 for each machine, or 4 for each of under 16 machines. Without splits, at least 256)."`
 	Cells      *uint16       `placeholder:"N" help:"Cells to begin with (default: as many as the machines need)."`
 	Machines   uint16        `default:"5" help:"Wait until this many machines are at the seed, itself included."`
 	NoStandbys bool          `help:"Keep no sixth copy of each shard, until 'spotkv standbys on'."`

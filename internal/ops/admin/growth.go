@@ -10,14 +10,26 @@ import (
 	"github.com/spotkv/spotkv/internal/core/planner"
 )
 
-// A cluster is founded with firstShards, or shardsPerFounder for each machine if that is more.
-const firstShards, shardsPerFounder = 256, 16
+const (
+	// A cluster of smallCluster machines or more is founded with shardsPerFounder for each.
+	smallCluster, shardsPerFounder = 16, 16
+	// A smaller one gets fewPerFounder for each, since fewer shards gather more requests in an entry. See journal/cost-at-the-peak.md.
+	fewPerFounder = 4
+)
+
+// firstShards returns how many shards to found a cluster with. A small one whose shards will not split needs room to grow.
+func firstShards(machines int, splits bool) int {
+	if machines < smallCluster && splits {
+		return fewPerFounder * max(machines, cluster.ReplicationFactor)
+	}
+	return shardsPerFounder * max(machines, smallCluster)
+}
 
 // specFor fills in the counts that the operator has left open.
 func (o *InitOptions) specFor(id cluster.ID, machines int) cluster.Spec {
 	spec := cluster.Spec{ID: id, Shards: o.Shards, Cells: o.Cells}
 	if spec.Shards == 0 {
-		spec.Shards = uint32(max(firstShards, shardsPerFounder*machines, int(o.Cells)))
+		spec.Shards = uint32(max(firstShards(machines, o.Growth.SplitBytes > 0), int(o.Cells)))
 	}
 	if spec.Cells == 0 {
 		full := max(o.Growth.CellMachines, cluster.DefaultGrowth.CellMachines)
