@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -29,17 +30,32 @@ type options struct {
 	Dir           string      `type:"existingdir" default:"/var/tmp" help:"Where to keep the stores' data during the run. It must be on a real disk."`
 	Port          int         `default:"7560" help:"The first of thirteen loopback ports."`
 	Spotkv        string      `default:"spotkv" help:"Another spotkv binary to run, such as an older commit's."`
+	Shards        []int       `default:"44,256" help:"Run spotkv with each of these, and hold the first against the peers. 44 is what init gives its eleven machines."`
 	Unordered     bool        `help:"Let spotkv apply a pipeline's requests on different keys in any order, as the other stores do."`
 	ValkeyThreads int         `default:"8" help:"Valkey's I/O threads. With 1 its pipelines are somewhat quicker, and single requests far slower."`
 	JSON          string      `type:"path" placeholder:"FILE" help:"Also write every round's figures to this file."`
 	Dragonboat    boat.Tuning `embed:"" prefix:"dragonboat-"`
 }
 
-var stores = []store{
-	{name: "spotkv", start: startSpotkv, pipelines: true, counts: true},
-	{name: "etcd", start: startEtcd},
-	{name: "dragonboat", start: startDragonboat, pipelines: true},
+var peers = []store{
+	{name: "etcd", start: startEtcd, rival: true},
+	{name: "dragonboat", start: startDragonboat, pipelines: true, rival: true},
 	{name: "valkey", start: startValkey, pipelines: true, counts: true, oneCopy: true},
+}
+
+// stores returns them all, with spotkv first.
+func (o *options) stores() (all []store) {
+	for _, shards := range o.Shards {
+		start := func(ctx context.Context, o *options, s *servers) (*cluster, error) {
+			return startSpotkv(ctx, o, s, shards)
+		}
+		all = append(all, store{name: fmt.Sprint("spotkv-", shards), start: start, pipelines: true, counts: true})
+	}
+	return append(all, peers...)
+}
+
+func (o *options) runs(s store) bool {
+	return slices.ContainsFunc(o.Only, func(name string) bool { return strings.HasPrefix(s.name, name) })
 }
 
 func main() {
@@ -63,8 +79,8 @@ func (o *options) Run(ctx context.Context) error {
 	fmt.Printf("servers on cores %s, load on %d others\n", o.ServerCores, runtime.NumCPU())
 	results := map[string][]*figures{}
 	for range o.Rounds {
-		for _, s := range stores {
-			if !slices.Contains(o.Only, s.name) {
+		for _, s := range o.stores() {
+			if !o.runs(s) {
 				continue
 			}
 			f, err := o.measure(ctx, s)

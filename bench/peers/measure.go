@@ -28,7 +28,9 @@ type store struct {
 	pipelines bool
 	// counts means that the store has INCR.
 	counts bool
-	// oneCopy means that it would not outlast a wave. It shows what replication costs, and no target refers to it.
+	// rival means that the targets refer to it.
+	rival bool
+	// oneCopy means that it would not outlast a wave. It shows what replication costs.
 	oneCopy bool
 }
 

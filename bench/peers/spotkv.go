@@ -16,10 +16,10 @@ import (
 	"github.com/spotkv/spotkv/internal/lab/bench"
 )
 
-func startSpotkv(ctx context.Context, o *options, s *servers) (*cluster, error) {
+func startSpotkv(ctx context.Context, o *options, s *servers, shards int) (*cluster, error) {
 	dir := filepath.Join(s.dir, "cluster")
 	up, err := s.start(syscall.SIGTERM, nil, o.Spotkv, "sim", "up", "--dir", dir,
-		"--port", strconv.Itoa(o.Port), "--nodes", "6", "--pools", "6", "--shards", "256")
+		"--port", strconv.Itoa(o.Port), "--nodes", "6", "--pools", "6", "--shards", strconv.Itoa(shards))
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,7 @@ func ifRun(r bench.Result, figure float64) float64 {
 func (o *options) printTable(results map[string][]*figures) {
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
 	defer w.Flush()
+	stores := o.stores()
 	fmt.Fprint(w, "\n")
 	for _, s := range stores {
 		fmt.Fprint(w, "\t", s.name)
@@ -62,12 +63,12 @@ func (o *options) printTable(results map[string][]*figures) {
 			switch {
 			case i == 0:
 				ours = figure
-			case s.oneCopy:
+			case !s.rival:
 			case math.IsNaN(better) || r.less && figure < better || !r.less && figure > better:
 				better = figure
 			}
 		}
-		clean := !slices.ContainsFunc(results["spotkv"], func(f *figures) bool {
+		clean := !slices.ContainsFunc(results[stores[0].name], func(f *figures) bool {
 			return r.measure == "wave" && f.Wave.Errors > 0 || r.measure == "hot" && f.Hot.Errors > 0
 		})
 		fmt.Fprintf(w, "\t%s\t%s%s\n", cell("%.2f", ours/better), r.verdict(ours/better, r.ratio, clean), r.verdict(ours, r.limit, clean))
