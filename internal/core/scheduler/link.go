@@ -28,6 +28,8 @@ type link struct {
 	// spare meters the part that work without a deadline may take.
 	spare  budget.Bucket
 	stated float64
+	// carried is the bytes of snapshots in this round of requests.
+	carried float64
 	// requests is the rate of all other traffic, from its bytes up to counted.
 	requests float64
 	bytes    int64
@@ -55,7 +57,16 @@ func (l *link) setRates() {
 	l.Rate = l.stated*linkShare - min(l.requests, l.stated*requestShare)
 }
 
-func (l *link) fillSpare(now, slack time.Duration, rate float64) {
+func (l *link) leastSpare() float64 { return min(SpareRate, l.Rate*spareLink) }
+
+func (l *link) fillSpare(now, slack time.Duration, gain float64) {
 	l.spare.Fill(now, slack)
-	l.spare.Rate = min(rate, l.Rate*spareLink)
+	l.spare.Rate = min(gain*l.leastSpare(), l.Rate*mostLink)
+}
+
+// endRound returns the most gain over leastSpare that the next round could use.
+func (l *link) endRound(round time.Duration) float64 {
+	rate := l.carried / round.Seconds()
+	l.carried = 0
+	return min(spareLead*rate, l.Rate*mostLink) / l.leastSpare()
 }

@@ -90,6 +90,7 @@ func (s *Scheduler) chargePace(j *Job, bytes float64) {
 	s.upkeep.Charge(bytes)
 	if l := s.link(j); l != nil {
 		l.spare.Charge(bytes)
+		l.carried += bytes
 	}
 	if !j.pacedByPeer() {
 		s.paceOf(j).Charge(bytes)

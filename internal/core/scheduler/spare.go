@@ -6,16 +6,17 @@ import (
 	"time"
 )
 
-// Routine moves go as fast as this node's requests allow. While none runs, the node learns how long its
+// Routine moves and backups go as fast as this node's requests allow. While none runs, the node learns how long its
 // slowest requests usually wait. While they run, their rate rises as long as no more requests than
 // usual are much slower than that, and falls otherwise. Both ends of a snapshot do so. See journal/spare-rate.md.
 
 const (
-	// SpareRate is the least that snapshots without a deadline get each way, and mostSpare the most.
-	// Neither exceeds spareLink of what requests leave of the link.
+	// Snapshots without a deadline get at least SpareRate each way, or spareLink of what requests leave of the link if that is less.
+	// They get at most mostLink of that, and spareLead times what they last carried. So a slow disk bounds the rate too.
 	SpareRate = 16 << 20
-	mostSpare = 8 * SpareRate
 	spareLink = 0.5
+	mostLink  = 0.85
+	spareLead = 2
 
 	// RequestRound is how often the node reports its requests' waits.
 	RequestRound = 500 * time.Millisecond
@@ -31,7 +32,9 @@ const (
 
 // spareRate is the rate that snapshots may take without a deadline.
 type spareRate struct {
-	rate float64
+	// gain multiplies the least rate. RoundBegan is when it was last set.
+	gain       float64
+	roundBegan time.Duration
 	// busyUntil is calmAfter past the last chunk of a routine move.
 	busyUntil time.Duration
 	// calm has the usual waits, oldest first. Slow is worked out from them when moves begin.
@@ -48,11 +51,11 @@ func (s *spareRate) noteMove(now time.Duration) {
 	s.busyUntil = now + calmAfter
 }
 
-// endRound takes the waits of a round's requests. The link allows most.
+// endRound takes the waits of a round's requests, and the most gain that is of use.
 func (s *spareRate) endRound(now time.Duration, waits []time.Duration, most float64) {
 	if now >= s.busyUntil {
 		s.calm = append(s.calm, waits...)
-		s.rate, s.calm = SpareRate, s.calm[max(len(s.calm)-calmSamples, 0):]
+		s.gain, s.calm = 1, s.calm[max(len(s.calm)-calmSamples, 0):]
 		return
 	}
 	share := 0.0
@@ -61,14 +64,16 @@ func (s *spareRate) endRound(now time.Duration, waits []time.Duration, most floa
 			share += 1 / float64(len(waits))
 		}
 	}
-	s.rate *= max(math.Exp(spareStep*(1-share/slowShare)), 0.5)
-	s.rate = max(min(s.rate, most, mostSpare), SpareRate)
+	s.gain *= max(math.Exp(spareStep*(1-share/slowShare)), 0.5)
+	s.gain = max(min(s.gain, most), 1)
 }
 
 // TimeRequests takes a sample of how long requests have waited in the last RequestRound, which may be empty.
 func (s *Scheduler) TimeRequests(now time.Duration, waits []time.Duration) {
 	s.advance(now)
-	s.spare.endRound(now, waits, max(s.in.Rate, s.out.Rate)*spareLink)
+	round := max(now-s.spare.roundBegan, RequestRound)
+	s.spare.roundBegan = now
+	s.spare.endRound(now, waits, max(s.in.endRound(round), s.out.endRound(round)))
 }
 
 // Spare returns the rate that snapshots without a deadline may send at.

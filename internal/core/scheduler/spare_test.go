@@ -20,18 +20,18 @@ func feeling(above float64) func(float64) []time.Duration {
 }
 
 func TestRoutineMovesGoAsFastAsRequestsAllow(t *testing.T) {
-	const link, half = 200 * mib, 200 * mib * linkShare * spareLink
+	const link, most = 200 * mib, 200 * mib * linkShare * mostLink
 	idle := func(float64) []time.Duration { return nil }
 	for name, c := range map[string]struct {
 		machine
 		least, most float64
 	}{
-		"no requests":           {machine{link: link, waits: idle}, 0.9 * half, half},
-		"link not told":         {machine{waits: idle}, 0.9 * mostSpare, mostSpare},
-		"never felt":            {machine{link: link, waits: feeling(link)}, 0.6 * half, half},
+		"no requests":           {machine{link: link, waits: idle}, 0.9 * most, most},
+		"a faster link":         {machine{link: 1.5 * link, waits: idle}, 1.3 * most, 1.5 * most},
+		"never felt":            {machine{link: link, waits: feeling(link)}, 0.6 * most, most},
 		"felt above 40 MiB/s":   {machine{link: link, waits: feeling(40 * mib)}, 36 * mib, 1.3 * 40 * mib},
 		"felt at any rate":      {machine{link: link, waits: feeling(mib)}, 0.9 * SpareRate, SpareRate},
-		"a link that is filled": {machine{link: link, requests: link / 2, waits: idle}, 0.4 * half, 0.5 * half},
+		"a link that is filled": {machine{link: link, requests: link / 2, waits: idle}, 0.4 * most, 0.5 * most},
 	} {
 		for _, work := range []Work{Receive, Send} {
 			if rate := c.run(snapshot(work, wire.RoutineMove)).rates[0]; rate < c.least || rate > 1.01*c.most {
@@ -50,26 +50,49 @@ func TestARepairTakesARaisedSpareRateFirst(t *testing.T) {
 
 // A rate that learnt from the waits which it causes would rise without end.
 func TestOnlyTheCalmSetsWhatIsSlow(t *testing.T) {
-	s, now := spareRate{rate: SpareRate}, time.Duration(0)
+	const most = 8
+	s, now := spareRate{gain: 1}, time.Duration(0)
 	play := func(moving bool, wait time.Duration) float64 {
 		for range 2 * calmSamples {
 			if now += RequestRound; moving {
 				s.noteMove(now)
 			}
-			s.endRound(now, []time.Duration{wait}, mostSpare)
+			s.endRound(now, []time.Duration{wait}, most)
 		}
-		return s.rate
+		return s.gain
 	}
 	for i, step := range []struct {
 		moving bool
 		wait   time.Duration
 		want   float64
 	}{
-		{true, 1, SpareRate}, {false, 10, SpareRate}, {true, 11, mostSpare}, {true, 13, SpareRate},
-		{false, 13, SpareRate}, {true, 13, mostSpare}, {false, 13, SpareRate},
+		{true, 1, 1}, {false, 10, 1}, {true, 11, most}, {true, 13, 1},
+		{false, 13, 1}, {true, 13, most}, {false, 13, 1},
 	} {
 		if got := play(step.moving, step.wait*time.Millisecond); got != step.want {
-			t.Errorf("step %d: %.0f MiB/s, want %.0f", i, got/mib, step.want/mib)
+			t.Errorf("step %d: a gain of %.1f, want %.1f", i, got, step.want)
 		}
+	}
+}
+
+func TestBackupsSpeedUpToo(t *testing.T) {
+	m := machine{link: 200 * mib, waits: feeling(200 * mib)}
+	if rate := m.run(snapshot(Send, wire.Backup)).rates[0]; rate < 4*SpareRate {
+		t.Errorf("it has %.0f MiB/s", rate/mib)
+	}
+}
+
+// A rate far above what the disk carries would take many rounds to yield.
+func TestTheRateStaysNearWhatIsCarried(t *testing.T) {
+	const disk = 40 * mib
+	s, job := New(0), &Job{Work: Send, Class: wire.RoutineMove}
+	for now := RequestRound; now < time.Minute; now += RequestRound {
+		s.Ask(now, job, 1)
+		s.Withdraw(job)
+		s.chargePace(job, disk*RequestRound.Seconds())
+		s.TimeRequests(now, nil)
+	}
+	if s.Spare() < disk || s.Spare() > 2*disk {
+		t.Errorf("it allows %.0f MiB/s", s.Spare()/mib)
 	}
 }
