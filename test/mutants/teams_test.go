@@ -16,6 +16,8 @@ func TestPlacementMutants(t *testing.T) {
 			edit{"core/membership/next.go", "if anchor >= 0 {", "if anchor >= cluster.MaxMembers {"}},
 		"no log is kept for an anchor": {simulated("TestAnAnchorReturnsByTheLog", "has not parked on its anchor"),
 			edit{"core/replica/replication/anchor.go", "if from < log.Prev ||", "if from > 0 ||"}},
+		"log is kept only for anchors": {simulated("TestAMachineThatRebootsReturnsByTheLog", "a reboot cost snapshots"),
+			edit{"core/replica/replication/anchor.go", "|| !l.expectedBack(f) {", "|| !l.IsAnchor(f) {"}},
 		"a new cell has no anchors": {simulated("TestEveryShardParksOnItsAnchor", "lose their majority"),
 			edit{"core/planner/anchors.go", "anchorCeiling = 8", "anchorCeiling = 0"}},
 		"salvage orders flood a voter": {simulated("TestSalvageOrdersToAVoterAreSpacedOut", "orders to the last voter"),

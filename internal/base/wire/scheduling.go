@@ -35,4 +35,6 @@ func ClassOf(u Urgency, live int) Class {
 type Pace struct {
 	// Rate is in bytes a second.
 	Rate int64 `cbor:"1,keyasint,omitempty"`
+	// AnyZone comes in place of a rate, with a standby that is late. The node then does not wait for a busy source in its own zone.
+	AnyZone bool `cbor:"2,keyasint,omitempty"`
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/core/scheduler"
 )
 
 // A machine is absent while it is silent or its disk hangs. Only how long that has lasted matters.
@@ -84,7 +83,7 @@ func (f *fleet) premature(from, to *machine) bool {
 
 // patience is twice the time that a machine would take to fill: with less data, building a standby twice costs less than a wait.
 func (f *fleet) patience(m *machine) time.Duration {
-	return time.Duration(2 * f.meanWeight / min(scheduler.SpareRate, m.rate()/2) * float64(time.Second))
+	return time.Duration(2 * f.meanWeight / m.leastRate() * float64(time.Second))
 }
 
 // mayReturn reports whether a machine is away, and if it came back would need only the log.
@@ -93,6 +92,11 @@ func (m *machine) mayReturn() bool { return m.absentSince() != 0 && !m.Departing
 // mayBeRestarting is true of a machine that has lately gone without a word, unless its pool is going with it.
 func (f *fleet) mayBeRestarting(m *machine) bool {
 	return m.mayReturn() && !m.group.waved && f.now-m.absentSince() < min(restartTime, f.patience(m))
+}
+
+// awaitsRestart is true of a machine that said it was stopping with its data, until another seems to have taken its place.
+func (f *fleet) awaitsRestart(m *machine) bool {
+	return m.stopped && m.mayReturn() && !m.succeeded() && f.now-m.absentSince() < longestWait
 }
 
 // loss is what a machine's end says of its pool.

@@ -36,11 +36,13 @@ type opening struct {
 	abroad bool
 	// homing says that it is a guest's place as a voter.
 	homing bool
+	// timely leaves out the machines that are booked up with standbys.
+	timely bool
 }
 
 func (s *shard) opening(vacated cluster.MemberSet, standby bool, safe int) opening {
 	fill := [...]float64{3: crampedFill, crampedFill, routineFill}[safe]
-	return opening{s.company(vacated, standby), vacated, safe, fill, false, false, false}
+	return opening{company: s.company(vacated, standby), vacated: vacated, safe: safe, fill: fill}
 }
 
 func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
@@ -153,6 +155,8 @@ func truth(b bool) float64 {
 func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 	switch {
 	case m.cond == leaving && !s.prolongedBy(m, s.replacedBy(m)):
+		return false
+	case o.timely && p.fleet.bookedUp(m, s):
 		return false
 	case o.anchor && !p.fleet.takesAnchor(m, s):
 		return false

@@ -99,7 +99,7 @@ func (f *fleet) open(m *machine, s *shard, safe int) bool {
 		return open
 	}
 	source := s.sourceFor(m)
-	return source == nil || !source.swamped(source.outbound)
+	return source == nil || !source.swamped(source.outbound) || f.sendsLate(source, s)
 }
 
 func (f *fleet) refused(m *machine) {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -285,7 +286,7 @@ func (m *model) urgency(f *fetch) wire.Urgency {
 // copy moves every running fetch on by a tick. Each link is shared evenly.
 func (m *model) copy() {
 	for _, h := range m.hosts {
-		h.sending = 0
+		h.sendingBefore, h.sending = h.sending, 0
 	}
 	for _, h := range m.hosts {
 		if h.up() {
@@ -299,13 +300,13 @@ func (m *model) copy() {
 		running := h.fetches[:min(len(h.fetches), fetchesAtOnce)]
 		budget := float64(h.LinkRate) * tick.Seconds()
 		if len(running) > 0 && wire.ClassOf(m.urgency(running[0]), bits.OnesCount16(uint16(m.holders(running[0].set)))) != wire.UrgentRepair {
-			budget = min(budget, max(min(budget/2, 16*mb*tick.Seconds()), h.pace*tick.Seconds())*(1-m.shortfall)) // or what is spare
+			budget = min(budget, max(cmp.Or(m.layout.spare*tick.Seconds(), min(budget/2, 16*mb*tick.Seconds())), h.pace*tick.Seconds())*(1-m.shortfall)) // or what is spare
 		}
 		for i, f := range running {
 			if f.source == nil || h.stalled {
 				continue
 			}
-			sent := min(f.left, budget/float64(len(running)-i), float64(f.source.LinkRate)*tick.Seconds()/float64(f.source.sending))
+			sent := min(f.left, budget/float64(len(running)-i), cmp.Or(m.layout.spare, float64(f.source.LinkRate))*tick.Seconds()/float64(f.source.sending))
 			f.left, budget = f.left-sent, budget-sent
 		}
 		h.fetches = slices.DeleteFunc(h.fetches, func(f *fetch) bool { return f.left == 0 && m.land(h, f) })
@@ -323,8 +324,12 @@ func (m *model) schedule(h *host) {
 		if f.source == nil || !f.source.up() {
 			f.source, f.left = nil, float64(f.set.bytes)
 			holders := m.holders(f.set)
+			cost := func(from *host) float64 {
+				passed := m.now < h.anyZoneUntil && from.sendingBefore >= minWindow
+				return float64(from.sending) + 1000*truth(m.layout.spare > 0 && (from.Zone != h.Zone || passed)) + truth(m.layout.spare > 0)*float64(from.sendingBefore)
+			}
 			for i, r := range f.set.config.Members {
-				if from := m.byID[r.Node]; holders.Has(i) && (f.source == nil || from.sending < f.source.sending) {
+				if from := m.byID[r.Node]; holders.Has(i) && (f.source == nil || cost(from) < cost(f.source)) {
 					f.source = from
 				}
 			}
@@ -340,7 +345,7 @@ func (m *model) land(h *host, f *fetch) bool {
 	s.empty = slices.DeleteFunc(s.empty, func(id cluster.ReplicaID) bool { return id == f.replica })
 	h.used += s.bytes
 	m.copied += s.bytes
-	if !slices.ContainsFunc(s.config.Members, func(r cluster.Member) bool {
+	if (m.layout.spare > 0 && f.source.Zone != h.Zone) || !slices.ContainsFunc(s.config.Members, func(r cluster.Member) bool {
 		from := m.byID[r.Node]
 		return from != h && from.Zone == h.Zone && from.up() && !slices.Contains(s.empty, r.ID)
 	}) {

@@ -45,6 +45,8 @@ type layout struct {
 	fill float64
 	// sets overrides setsPerTeam.
 	sets int
+	// spare, if not zero, is the rate of each machine's routine copies, both ways. Those then keep to their zone, as real ones do.
+	spare float64
 	// standbys gives shards one each.
 	standbys bool
 	seed     uint64
@@ -55,12 +57,14 @@ type host struct {
 	cluster.Machine
 	diesAt, diedAt time.Duration
 	// A refusing host turns every copy down, and a stalled one never gets on with it.
-	refusing, stalled bool
-	used              int64
-	fetches           []*fetch
-	sending           int
+	refusing, stalled      bool
+	used                   int64
+	fetches                []*fetch
+	sending, sendingBefore int
 	// pace is the last that the planner gave it.
 	pace float64
+	// Until anyZoneUntil it passes a source in its zone that is busy.
+	anyZoneUntil time.Duration
 	// full, changed and resigned make up its next report.
 	seq      uint64
 	full     bool
@@ -315,7 +319,11 @@ func (m *model) step() {
 			}
 		}
 		for _, pace := range m.planner.Paces() {
-			m.byID[pace.To].pace = float64(pace.Rate)
+			if h := m.byID[pace.To]; pace.AnyZone {
+				h.anyZoneUntil = m.now + 30*time.Second
+			} else {
+				h.pace = float64(pace.Rate)
+			}
 		}
 	}
 }

@@ -57,8 +57,9 @@ type ticket struct {
 	weight, backlog float64
 	due             bool
 	// needy is the machine on which it waits for room, and claim that room.
-	needy *machine
-	claim claim
+	needy   *machine
+	claim   claim
+	booking booking
 }
 
 func (t ticket) before(u ticket) bool {
@@ -111,7 +112,7 @@ func (p *Planner) ticketFor(s *shard, next step) ticket {
 	case next.action == wire.MoveLeader:
 		t.batch = ^uint64(s.load) // the busiest shard does the most good
 	case next.to != nil:
-		t.group, t.weight = next.to.group, float64(s.weight())
+		t.group, t.weight, t.booking = next.to.group, float64(s.weight()), bookingFor(s, next)
 		if next.why == whyNoRoom {
 			t.needy, t.claim = next.to, s.claim()
 		}
@@ -136,6 +137,7 @@ func (q *queue) count(t ticket, sign int) {
 	}
 	if t.group != nil {
 		t.group.waiting[t.class] += float64(sign) * t.weight
+		t.booking.add(float64(sign) * t.weight)
 	}
 }
 
@@ -227,6 +229,9 @@ func (p *Planner) send(s *shard, next step) {
 	}
 	o := next.order
 	o.at = p.now
+	if next.class == rebuild && o.action == wire.AddReplica && p.fleet.passesSource(s, o.to) {
+		p.pacing.anyZone = append(p.pacing.anyZone, Pace{o.to.ID, wire.Pace{AnyZone: true}})
+	}
 	allowed := p.pacing.allowanceOf(next.class)
 	if next.class != leadership && (next.class != rescue || allowed.credit >= 1) {
 		allowed.credit--

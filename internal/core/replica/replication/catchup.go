@@ -81,8 +81,8 @@ func (l *Leader) keptFor(f *Follower, log *Extent) uint64 {
 		return f.Move.KeepFrom()
 	case f.catchUp.allowance != 0:
 		return max(f.Match, 1)
-	case l.missedByAnchor(f, log) != 0:
-		return l.missedByAnchor(f, log)
+	case l.missed(f, log) != 0:
+		return l.missed(f, log)
 	case f.Match == 0 && log.KeepFrom != 0 && !f.Peer.Silent():
 		return log.KeepFrom // the last leader may have kept it for this member
 	}
