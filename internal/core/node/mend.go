@@ -71,10 +71,14 @@ func (q *mends) tick() {
 		}
 		return
 	}
-	r := q.host.FindReplica(func(r *replica.Replica) bool { return r.NeedsMend() && q.now.Mono >= q.failed[r.Shard()].until })
-	if r == nil {
+	damaged := q.host.Damaged()
+	i := slices.IndexFunc(damaged, func(shard cluster.ShardID) bool {
+		return q.host.Replica(shard).NeedsMend() && q.now.Mono >= q.failed[shard].until
+	})
+	if i < 0 {
 		return
 	}
+	r := q.host.Replica(damaged[i])
 	m := &mend{replica: r, depth: r.Config().Depth, sources: r.PatchSources()}
 	q.env.Rand.Shuffle(len(m.sources), func(i, j int) { m.sources[i], m.sources[j] = m.sources[j], m.sources[i] })
 	q.current, m.least = m, r.Inspect(func(found disk.Mend) {

@@ -37,7 +37,7 @@ type Stats struct {
 	Sent *wire.Counters
 }
 
-// Stats visits every replica, so it is not for every step.
+// Stats visits many replicas, so it is not for every step.
 func (n *Node) Stats() Stats {
 	s := Stats{Self: n.Self(), Cluster: n.spec.ID, Trouble: n.joining.trouble(), FreeBytes: n.env.Disk.Free(), Sent: &n.out.Counters}
 	if s.Unready = n.readiness.unready(&s.Self, n.host != nil, s.Trouble); n.host == nil {
@@ -47,18 +47,12 @@ func (n *Node) Stats() Stats {
 		s.Trouble = errUnknownDowntime
 	}
 	s.Format, s.Planning = n.Format(), n.planning.planner != nil
-	s.UsedBytes, s.DiskWait = n.host.Used(), n.host.DiskWait()
-	s.Memory, s.Lag = n.host.Usage(), n.slowness.Lag()
+	s.UsedBytes, s.DiskWait = n.host.Held().Bytes, n.host.DiskWait()
+	census := n.host.Census()
+	s.Replicas, s.Leaders = census.Replicas, census.Leaders
+	s.Standbys, s.Memory = census.Standbys, census.Usage
+	s.Lag = n.slowness.Lag()
 	s.Received = n.fetches.received
-	for _, r := range n.host.Replicas() {
-		if s.Replicas++; r.Leads() {
-			s.Leaders++
-		}
-		config := r.Config()
-		if m := config.Member(r.ID()); m != nil && m.Standby {
-			s.Standbys++
-		}
-	}
 	for _, f := range n.fetches.queue {
 		if f.transfer == nil {
 			s.SnapshotsWaiting++

@@ -122,13 +122,10 @@ func (h *Host) Strays() []wire.Stray {
 	return strays
 }
 
-// Used returns the bytes in all replicas.
-func (h *Host) Used() int64 {
-	used := int64(0)
-	for _, r := range h.ordered {
-		used += r.StoredBytes()
-	}
-	return used
+// Held returns how many replicas the node has, and their bytes.
+func (h *Host) Held() wire.Held {
+	bytes, _ := h.Sizes()
+	return wire.Held{Replicas: len(h.ordered), Bytes: bytes}
 }
 
 // Lodged returns the bytes of the replicas that are led in other cells, by cell.

@@ -8,19 +8,27 @@ func backlogLimit(space, keyBytes int64) int64 {
 	return min(space/10, max(keyBytes/4, leastBacklogLimit))
 }
 
+// feedTally sums up some replicas' unshipped changes, and all their bytes. Largest is the leader with the most changes.
+type feedTally struct {
+	backlog, used, count int64
+	largest              *Replica
+}
+
+func (t *feedTally) add(r *Replica) {
+	bytes := r.state.Ledger.FeedBytes()
+	t.backlog += bytes
+	t.used += r.state.Ledger.Bytes
+	t.count++
+	if r.leader != nil && bytes > 0 && (t.largest == nil || bytes > t.largest.state.Ledger.FeedBytes()) {
+		t.largest = r
+	}
+}
+
 // boundBacklog keeps the feed from filling the node, or slowing its rescue. While its replicas keep too many changes,
 // the shards that it leads drop theirs, the largest first. A backlog below the node's average is not what fills it, and stays.
-func (h *Host) boundBacklog() {
-	var backlog, used, count int64
-	var largest *Replica
-	for _, r := range h.ordered {
-		bytes := r.state.Ledger.FeedBytes()
-		backlog, used, count = backlog+bytes, used+r.state.Ledger.Bytes, count+1
-		if r.leader != nil && bytes > 0 && (largest == nil || bytes > largest.state.Ledger.FeedBytes()) {
-			largest = r
-		}
-	}
-	if largest == nil {
+func (h *Host) boundBacklog(t *feedTally) {
+	largest := t.largest
+	if largest == nil || largest.leader == nil {
 		return
 	}
 	stored, _ := h.Sizes()
@@ -28,7 +36,7 @@ func (h *Host) boundBacklog() {
 	if capacity := h.self().Capacity; capacity != 0 {
 		space = min(space, capacity)
 	}
-	if backlog > backlogLimit(space, used-backlog) && largest.state.Ledger.FeedBytes() >= backlog/count {
+	if t.backlog > backlogLimit(space, t.used-t.backlog) && largest.state.Ledger.FeedBytes() >= t.backlog/t.count {
 		largest.leader.serving.DropBacklog("this node holds too many unshipped changes")
 	}
 }

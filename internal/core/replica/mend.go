@@ -25,6 +25,7 @@ func (r *Replica) seekRepair() {
 		r.serving.SetMending(false)
 		return
 	}
+	r.host.damaged[r] = struct{}{}
 	if l := r.leader; l == nil {
 		r.readySources()
 	} else if f := l.transfer.ChooseSuccessor(); f != nil && l.mayChange() {
@@ -38,10 +39,12 @@ func (r *Replica) NeedsMend() bool {
 	return r.phase == running && r.unstoredSplits == 0 && !r.state.Hollow && r.Unreadable() && r.host.Disk.Free() > r.StoredBytes()
 }
 
-// Damaged returns the shards of the replicas that are Unreadable, in order.
+// Damaged returns the shards of the replicas that have been found Unreadable and still are, in order.
 func (h *Host) Damaged() (shards []cluster.ShardID) {
-	for _, r := range h.ordered {
-		if r.phase == running && r.Unreadable() {
+	for r := range h.damaged {
+		if r.phase != running || !r.Unreadable() {
+			delete(h.damaged, r)
+		} else {
 			shards = append(shards, r.shard)
 		}
 	}

@@ -60,26 +60,32 @@ func (h *Host) NeedsAiling() bool {
 // sizes is the stored bytes in all of a node's replicas, and in the largest. Entries keep it
 // up while it is known, since it is wanted often and a visit to every replica is slow.
 type sizes struct {
-	sum, largest int64
-	known        bool
+	sum int64
+	// largest only rises, until a round of upkeep has found largestInRound.
+	largest, largestInRound int64
+	known                   bool
 }
 
 // change takes in a replica's new size.
 func (s *sizes) change(from, to int64) {
-	s.known = s.known && (from < s.largest || to >= from)
-	s.sum, s.largest = s.sum+to-from, max(s.largest, to)
+	s.sum += to - from
+	s.largest = max(s.largest, to)
+	s.largestInRound = max(s.largestInRound, to)
 }
 
-// Sizes returns the bytes in all replicas, and in the largest.
+// Sizes returns the bytes in all replicas, and no less than those in the largest.
 func (h *Host) Sizes() (sum, largest int64) {
-	if !h.sizes.known || invariant.Costly {
-		counted := sizes{known: true}
-		for _, r := range h.ordered {
-			counted.change(0, r.StoredBytes())
-		}
-		invariant.Check(!h.sizes.known || h.sizes == counted, "the host knows its replicas' sizes")
+	if h.sizes.known && !invariant.Costly {
+		return h.sizes.sum, h.sizes.largest
+	}
+	counted := sizes{known: true}
+	for _, r := range h.ordered {
+		counted.change(0, r.StoredBytes())
+	}
+	if !h.sizes.known {
 		h.sizes = counted
 	}
+	invariant.Check(h.sizes.sum == counted.sum && h.sizes.largest >= counted.largest, "the host knows its replicas' sizes")
 	return h.sizes.sum, h.sizes.largest
 }
 

@@ -191,7 +191,7 @@ func (w *world) doMachine(verb string, m *machine) {
 	case "report":
 		w.showReport(m)
 	case "usage":
-		u := h.Usage()
+		u := h.Census().Usage
 		w.say("%s: requests wait: %t, log within its limit: %t, log in the spool: %t, spool was read: %t",
 			m.Addr, u.Waiting+u.Unsaved > 0, u.Log <= w.memory.Log, u.Spilled > 0, m.spoolReads > 0)
 	case "rows":
@@ -204,7 +204,7 @@ func (w *world) doMachine(verb string, m *machine) {
 		}
 		w.say("%s would outbid a twin: %t", m.Addr, h.Needed(otherAnswers))
 	case "remembered":
-		w.say("%s remembers replies: %t", m.Addr, h.Usage().Remembered > 0)
+		w.say("%s remembers replies: %t", m.Addr, h.Census().Usage.Remembered > 0)
 	case "jobs":
 		w.say("jobs on %s: %d", m.Addr, m.jobs)
 		m.jobs = 0

@@ -12,6 +12,8 @@ type upkeep struct {
 	underWay bool
 	at       time.Duration
 	from     uint64
+	// feed sums up the replicas that the round has visited.
+	feed feedTally
 }
 
 func (u *upkeep) due() time.Duration {
@@ -29,7 +31,7 @@ func (h *Host) beginUpkeep() {
 	h.upkeep.underWay, h.upkeep.at, h.upkeep.from = true, h.now, 0
 	h.rescues.MeasureBacklog()
 	h.noteListed()
-	h.boundBacklog()
+	h.upkeep.feed, h.sizes.largestInRound = feedTally{}, 0
 }
 
 // continueUpkeep tends the next replicas. A round ends with the audit of one.
@@ -40,7 +42,10 @@ func (h *Host) continueUpkeep() {
 	}
 	at := h.position(u.from)
 	for end := at + upkeepReplicas; at < min(end, len(h.ordered)); at++ {
-		h.ordered[at].tend(u.rounds)
+		r := h.ordered[at]
+		r.tend(u.rounds)
+		u.feed.add(r)
+		h.sizes.largestInRound = max(h.sizes.largestInRound, r.StoredBytes())
 	}
 	if at < len(h.ordered) {
 		u.at, u.from = h.now+tickInterval, h.ordered[at].hashes.First
@@ -48,6 +53,8 @@ func (h *Host) continueUpkeep() {
 	}
 	u.underWay = false
 	u.rounds++
+	h.sizes.largest = h.sizes.largestInRound
+	h.boundBacklog(&u.feed)
 	if len(h.ordered) > 0 {
 		if r := h.ordered[u.rounds%len(h.ordered)]; r.phase == running {
 			r.audit()

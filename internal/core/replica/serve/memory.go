@@ -12,14 +12,17 @@ import (
 func (f *Front) remembered() int {
 	bytes := 0
 	for i := range f.host.Len() {
-		s := f.host.At(i)
-		if l := s.leader; l != nil && l.tip != nil {
-			bytes += max(l.tip.memory(), s.ledger.memory())
-		} else {
-			bytes += s.ledger.memory()
-		}
+		bytes += f.host.At(i).Remembered()
 	}
 	return bytes
+}
+
+// Remembered is one shard's part of those bytes.
+func (s *Shard) Remembered() int {
+	if l := s.leader; l != nil && l.tip != nil {
+		return max(l.tip.memory(), s.ledger.memory())
+	}
+	return s.ledger.memory()
 }
 
 // stagedFor returns the bytes that a step's transaction has staged in the replicas, or zero without a step.
