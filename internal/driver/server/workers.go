@@ -10,21 +10,25 @@ import (
 // workers implements eval.Pool with goroutines, which keep the stacks that they have grown.
 type workers struct {
 	eval.Evaluator
-	spare   sync.Pool
-	queue   chan func()
+	spare sync.Pool
+	// Each lane has its queue and its workers.
+	queues  [eval.Lanes]chan func()
 	running sync.WaitGroup
 	post    func(func())
 }
 
 func startWorkers(newEvaluator func() eval.Evaluator, post func(func())) *workers {
-	w := &workers{Evaluator: newEvaluator(), queue: make(chan func(), eval.MaxWorkers), post: post}
+	w := &workers{Evaluator: newEvaluator(), post: post}
 	w.spare.New = func() any { return newEvaluator() }
-	for range eval.MaxWorkers {
-		w.running.Go(func() {
-			for work := range w.queue {
-				work()
-			}
-		})
+	for lane := range eval.Lanes {
+		w.queues[lane] = make(chan func(), eval.MaxLightJobs)
+		for range lane.Workers() {
+			w.running.Go(func() {
+				for work := range w.queues[lane] {
+					work()
+				}
+			})
+		}
 	}
 	return w
 }
@@ -34,7 +38,7 @@ func (w *workers) Go(lane eval.Lane, work func(eval.Evaluator), done func()) {
 	if lane > eval.Light {
 		threads.Need()
 	}
-	w.queue <- func() {
+	w.queues[lane] <- func() {
 		e := w.spare.Get().(eval.Evaluator)
 		work(e)
 		w.spare.Put(e)
@@ -44,6 +48,8 @@ func (w *workers) Go(lane eval.Lane, work func(eval.Evaluator), done func()) {
 
 // close waits for the work under way, which may be reading the store.
 func (w *workers) close() {
-	close(w.queue)
+	for _, queue := range w.queues {
+		close(queue)
+	}
 	w.running.Wait()
 }

@@ -133,7 +133,16 @@ func (f *Front) hasWorker(lane eval.Lane) bool {
 	if lane > eval.Light && f.Memory.Evaluation < sideBySideBytes {
 		return len(f.lanes[eval.Large].running)+len(f.lanes[eval.Long].running) == 0
 	}
+	if lane == eval.Light {
+		return len(f.lanes[lane].running) < f.lightJobs()
+	}
 	return len(f.lanes[lane].running) < lane.Workers()
+}
+
+// lightJobs returns how many the pool is given at once. With only one for each worker, a node would
+// end no more than that many in a step, however quick its disk. Their results may fill a quarter of the memory for evaluation.
+func (f *Front) lightJobs() int {
+	return min(max(f.Memory.Evaluation/4/(2*eval.LightBytes), eval.Light.Workers()), eval.MaxLightJobs)
 }
 
 func (f *Front) startJob(j *job) {
@@ -207,11 +216,15 @@ func (f *Front) ReadWait() time.Duration {
 // queueing returns how long a small request now waits for a light worker. Unlike a script or a lock, that delays
 // requests to all of the node's shards, and fewer requests would shorten it. So gateways count it as congestion.
 func (f *Front) queueing() time.Duration {
-	waiting := &f.lanes[eval.Light].waiting[0]
-	if waiting.Len() == 0 {
-		return 0
+	lane, workers := &f.lanes[eval.Light], eval.Light.Workers()
+	oldest := f.now
+	if lane.waiting[0].Len() > 0 {
+		oldest = lane.waiting[0].Front().queued
 	}
-	return min(f.now-waiting.Front().queued, WaitFor/2)
+	if len(lane.running) > workers { // those wait in the pool
+		oldest = min(oldest, lane.running[workers].started)
+	}
+	return min(f.now-oldest, WaitFor/2)
 }
 
 // AppliedOver returns a fixed view of the applied rows, given one of those on disk.
