@@ -11,7 +11,7 @@ import (
 // usual are much slower than that, and falls otherwise. Both ends of a snapshot do so. See journal/spare-rate.md.
 
 const (
-	// Snapshots without a deadline get at least SpareRate each way, or spareLink of what requests leave of the link if that is less.
+	// SpareRate is the least that snapshots without a deadline get each way, or spareLink of what requests leave of the link if that is less.
 	// They get at most mostLink of that, and spareLead times what they last carried. So a slow disk bounds the rate too.
 	SpareRate = 16 << 20
 	spareLink = 0.5
