@@ -25,7 +25,6 @@ func (r *Replica) seekRepair() {
 		r.serving.SetMending(false)
 		return
 	}
-	r.host.damaged[r] = struct{}{}
 	if l := r.leader; l == nil {
 		r.readySources()
 	} else if f := l.transfer.ChooseSuccessor(); f != nil && l.mayChange() {
@@ -39,12 +38,13 @@ func (r *Replica) NeedsMend() bool {
 	return r.phase == running && r.unstoredSplits == 0 && !r.state.Hollow && r.Unreadable() && r.host.Disk.Free() > r.StoredBytes()
 }
 
-// Damaged returns the shards of the replicas that have been found Unreadable and still are, in order.
+// Damaged returns the shards of the replicas that are Unreadable, in order.
 func (h *Host) Damaged() (shards []cluster.ShardID) {
-	for r := range h.damaged {
-		if r.phase != running || !r.Unreadable() {
-			delete(h.damaged, r)
-		} else {
+	if d, able := h.Disk.(disk.Whole); able && d.Whole() {
+		return nil
+	}
+	for _, r := range h.ordered {
+		if r.phase == running && r.Unreadable() {
 			shards = append(shards, r.shard)
 		}
 	}
