@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
@@ -43,7 +42,7 @@ func (f *following) checkReady(ctx context.Context, last *feed.Header, o backup.
 	switch {
 	case err != nil:
 		return err
-	case time.Since(time.UnixMilli(int64(last.Through))) > mostCutOverLag:
+	case lagOf(last.Through) > mostCutOverLag:
 		return fmt.Errorf("the feed reaches only %s: let `spotkv backup --follow` catch up first", feed.Date(last.Through))
 	case base == nil || base.Segment < last.GapIn:
 		return errors.New("the feed has no whole base since it began, or since its last gap: wait until `spotkv backup --follow` has taken one")
@@ -70,7 +69,7 @@ func (f *following) reportEnd(ctx context.Context) error {
 		fmt.Printf("A second region has taken over, and this cluster takes no writes. `spotkv changes --from %s --since start` lists those that it has lost.\n",
 			f.storage.Folder(feed.RemainderFolder))
 	default:
-		fmt.Println("The cluster takes no writes, and the feed has ended with all that it took. `spotkv import --cut-over` now opens the second region.")
+		fmt.Println("The cluster takes no writes, and the feed has ended with all that it took.")
 	}
 	return nil
 }

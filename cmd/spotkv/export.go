@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -10,17 +11,21 @@ import (
 )
 
 type exportCommand struct {
-	To             string `required:"" placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
+	To             string `placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
 	For            string `default:"valkey" enum:"valkey,valkey-9.1,redis" help:"What will load the file: valkey, valkey-9.1 for that or later, or redis. It matters only if fields of hashes expire, and for rare streams."`
 	AcceptDataLoss bool   `help:"Export without the keys of the shards that 'recover' has recreated empty."`
+	outflowFlags
 	copyFlags
 	s3WriteFlags
 	transferFlags `set:"patience_help=one shard"`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	if err := c.check(); err != nil {
+	if err := errors.Join(c.check(), c.checkOutflow()); err != nil {
 		return err
+	}
+	if c.Follow != "" {
+		return c.runOutflow(ctx)
 	}
 	to, err := backup.OpenNewFile(ctx, c.To, c.writeOptions())
 	if err != nil {

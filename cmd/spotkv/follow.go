@@ -40,26 +40,37 @@ type followFlags struct {
 	SourceKey          string   `and:"source-pair" placeholder:"FILE" help:"That certificate's key."`
 }
 
-func (f *followFlags) source() (s follow.Source, err error) {
-	if s, err = follow.ParseSource(f.Follow); err != nil {
+func (f *followFlags) source() (follow.Source, error) {
+	s, err := serverFlags{"source", sourcePasswordVariable, f.SourcePasswordFile, f.SourceCA, f.SourceCert, f.SourceKey}.server(f.Follow)
+	s.Retired = f.Retired
+	return s, err
+}
+
+// serverFlags say how to log in to a Redis server. Their names start with the server's role.
+type serverFlags struct {
+	role, passwordVariable      string
+	passwordFile, ca, cert, key string
+}
+
+func (f serverFlags) server(urls []string) (s follow.Source, err error) {
+	if s, err = follow.ParseSource(urls); err != nil {
 		return s, err
-	} else if s.TLS == nil && f.SourceCA+f.SourceCert != "" {
-		return s, errors.New("--source-ca and --source-cert need a rediss:// source")
+	} else if s.TLS == nil && f.ca+f.cert != "" {
+		return s, fmt.Errorf("--%[1]s-ca and --%[1]s-cert need a rediss:// %[1]s", f.role)
 	}
-	if f.SourceCA != "" {
-		if s.TLS.RootCAs, err = readAuthorities("--source-ca", f.SourceCA); err != nil {
+	if f.ca != "" {
+		if s.TLS.RootCAs, err = readAuthorities("--"+f.role+"-ca", f.ca); err != nil {
 			return s, err
 		}
 	}
-	if f.SourceCert != "" {
-		pair, err := tls.LoadX509KeyPair(f.SourceCert, f.SourceKey)
+	if f.cert != "" {
+		pair, err := tls.LoadX509KeyPair(f.cert, f.key)
 		if err != nil {
-			return s, fmt.Errorf("read --source-cert and --source-key: %w", err)
+			return s, fmt.Errorf("read --%[1]s-cert and --%[1]s-key: %[2]w", f.role, err)
 		}
 		s.TLS.Certificates = []tls.Certificate{pair}
 	}
-	s.Retired = f.Retired
-	s.Password, err = credentials.First(f.SourcePasswordFile, sourcePasswordVariable)
+	s.Password, err = credentials.First(f.passwordFile, f.passwordVariable)
 	return s, err
 }
 

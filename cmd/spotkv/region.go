@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/follow"
@@ -103,6 +104,11 @@ func (c *importCommand) serveRegion(region *follow.Region) (io.Closer, error) {
 
 // showingRegion does some work, and prints the status at intervals.
 func showingRegion(region *follow.Region, work func() error) error {
+	return showingStatus(func() string { return describeRegion(region.Status()) }, work)
+}
+
+// showingStatus does some work, and at intervals prints its status, unless that is empty.
+func showingStatus(status func() string, work func() error) error {
 	ended := make(chan error)
 	go func() { ended <- work() }()
 	for started, ticks := time.Now(), time.Tick(progressInterval); ; {
@@ -111,7 +117,7 @@ func showingRegion(region *follow.Region, work func() error) error {
 			return err
 		case <-ticks:
 		}
-		if text := describeRegion(region.Status()); text != "" {
+		if text := status(); text != "" {
 			fmt.Printf("%6v  %s\n", time.Since(started).Round(time.Second), text)
 		}
 	}
@@ -130,7 +136,11 @@ func describeRegion(s follow.RegionStatus) string {
 	case s.AtGap:
 		return fmt.Sprintf("at a gap, with every write up to %s", feed.Date(s.Through))
 	}
-	return fmt.Sprintf("following: lag %.1f s", max(time.Since(time.UnixMilli(int64(s.Through))), 0).Seconds())
+	return fmt.Sprintf("following: lag %.1f s", lagOf(s.Through).Seconds())
+}
+
+func lagOf(through cluster.Millis) time.Duration {
+	return max(time.Since(time.UnixMilli(int64(through))), 0)
 }
 
 func (c *importCommand) cutOverRegion(ctx context.Context, region *follow.Region) error {

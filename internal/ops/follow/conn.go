@@ -58,7 +58,7 @@ func ParseSource(urls []string) (s Source, err error) {
 }
 
 // errLink marks a failure of the source that may pass.
-var errLink = errors.New("no link to the source")
+var errLink = errors.New("no link to the server")
 
 // conn is a connection to one server. One goroutine may read while another sends.
 type conn struct {

@@ -1,4 +1,5 @@
 // Package follow keeps a cluster equal to a live Redis or Valkey, compares the two, and moves the writes over.
+// From the feed of changes it does so for a second cluster (Region), and for a Redis server (Outflow).
 //
 // All that must last is in the cluster: each shard has a ingest.Pact, and one has the plan. So the follower may be
 // killed, and started again anywhere. The commands that compare and cut over are processes of their own, which watch the plan.

@@ -142,7 +142,7 @@ func (r *Region) checkWorthReplacing(ctx context.Context, pact *ingest.Pact) err
 	if pact.Stage != ingest.Retired || r.Afresh {
 		return nil
 	}
-	last, err := r.lastHeader(ctx)
+	last, err := lastHeader(ctx, r.From, r.options())
 	if err == nil && last.End {
 		err = fmt.Errorf("the feed in %s has ended, and may be older than the cluster's keys. To replace those all the same, pass --afresh", r.From)
 	}

@@ -22,9 +22,6 @@ const (
 	mostGapsKept = 20
 )
 
-// errNeedsBase means that the segments cannot be applied from where the cluster is.
-var errNeedsBase = errors.New("the cluster needs a new base")
-
 // applyToEnd returns nil once the feed has ended, and the cluster has all that it can get. That is all unless the plan has Gaps.
 func (r *Region) applyToEnd(ctx context.Context) error {
 	for !r.current().Ended {
@@ -32,52 +29,18 @@ func (r *Region) applyToEnd(ctx context.Context) error {
 		if !errors.Is(err, errNeedsBase) {
 			return err
 		}
-		loaded, err := r.loadNextBase(ctx)
-		if !loaded {
+		base, folder, err := awaitBase(ctx, r.From, r.current().Segment, r.options())
+		if errors.Is(err, errNoBase) && len(r.current().Gaps) > 0 {
+			return nil
+		}
+		if err == nil {
+			err = r.loadBase(ctx, base, folder)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// loadNextBase waits for a whole base that makes up for the plan's next segment. It gives up if the feed has ended without one.
-func (r *Region) loadNextBase(ctx context.Context) (loaded bool, err error) {
-	for told := false; ; told = true {
-		last, err := r.lastHeader(ctx)
-		if err != nil {
-			return false, err
-		}
-		base, folder, err := backup.NewestBase(ctx, r.From, r.options())
-		p := r.current()
-		switch {
-		case err != nil:
-			return false, err
-		case base != nil && base.Segment >= p.Segment:
-			err = r.loadBase(ctx, base, folder)
-			return err == nil, err
-		case last.End && len(p.Gaps) > 0:
-			return false, nil
-		case last.End:
-			return false, fmt.Errorf("the feed in %s has ended, and has no whole base to go on from", r.From)
-		case !told:
-			r.To.Tell("Waiting for a whole base, which `spotkv backup --follow` takes. The cluster keeps its keys meanwhile.")
-		}
-		if err := pause(ctx, beat); err != nil {
-			return false, err
-		}
-	}
-}
-
-// lastHeader returns an empty one if the shipper has yet to write its first.
-func (r *Region) lastHeader(ctx context.Context) (last *feed.Header, err error) {
-	err = backup.Patiently(ctx, r.options(), func() (err error) {
-		last, err = feed.Last(ctx, r.From)
-		return err
-	})
-	if errors.Is(err, feed.ErrNone) {
-		return new(feed.Header), nil
-	}
-	return last, err
 }
 
 // loadBase replaces all of the cluster's keys, tokens and scripts.
@@ -152,31 +115,18 @@ func (r *Region) newSink(position uint64) *sink {
 // applySegments returns nil after the feed's end.
 func (r *Region) applySegments(ctx context.Context) error {
 	p := r.current()
-	if p.Segment == 0 {
-		return errNeedsBase
+	base, err := overlappingBase(ctx, r.From, p.Segment, p.Base, r.options())
+	if errors.Is(err, errNeedsBase) {
+		r.update(func(p *feedPlan, _ *RegionStatus) { p.Segment = 0 })
 	}
-	var base *backup.Manifest
-	if p.Base != "" {
-		var err error
-		base, err = backup.ReadManifest(ctx, r.From.Folder(p.Base), r.options())
-		if errors.Is(err, backup.ErrNoBackup) {
-			r.To.tellf("The base %s has been pruned.", p.Base)
-			r.update(func(p *feedPlan, _ *RegionStatus) { p.Segment = 0 })
-			return errNeedsBase
-		}
-		if err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	// While one segment is written, the next is made into changes, and the one after that is fetched and decoded.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	segments, rounds := make(chan *feed.Segment), make(chan round)
-	var failure error
-	go func() {
-		defer close(segments)
-		failure = backup.ReadSegments(ctx, r.From, p.Segment, r.options(), segments)
-	}()
+	segments, failure := readSegments(ctx, r.From, p.Segment, r.options())
+	rounds := make(chan round)
 	go prepareRounds(ctx, r.newSink(p.Position), base, segments, rounds)
 	for round := range rounds {
 		if err := r.applyRound(ctx, &round); err != nil || round.End {
@@ -186,11 +136,7 @@ func (r *Region) applySegments(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if errors.Is(failure, feed.ErrPruned) {
-		r.To.tellf("The cluster is too far behind: %v.", failure)
-		return errNeedsBase
-	}
-	return failure
+	return failure()
 }
 
 // round is a segment that has been made into changes.
@@ -211,7 +157,7 @@ func prepareRounds(ctx context.Context, start *sink, base *backup.Manifest, segm
 		next := round{Header: segment.Header, sink: newSink(start.to, start.author, position)}
 		for i := 0; i < len(segment.Steps) && next.failure == nil && len(segment.Gaps) == 0; i++ {
 			next.changes += len(segment.Steps[i])
-			next.failure = next.sink.addStep(segment.Steps[i], base)
+			next.failure = eachLacking(segment.Steps[i], base, next.sink.addRecord)
 		}
 		if base != nil && !base.MayOverlapAfter(&segment.Header) {
 			base = nil
@@ -248,19 +194,6 @@ func (r *Region) applyRound(ctx context.Context, round *round) error {
 		status.Changes += int64(round.changes)
 	})
 	return nil
-}
-
-// addStep adds the records of a request that a base lacks, or all if that is nil.
-func (s *sink) addStep(step feed.Step, base *backup.Manifest) (err error) {
-	for i := 0; i < len(step) && err == nil; i++ {
-		err = step[i].EachRecord(func(r *change.Record) error {
-			if base != nil && base.Has(&step[i], r.Hash) {
-				return nil
-			}
-			return s.addRecord(r)
-		})
-	}
-	return err
 }
 
 func (s *sink) addRecord(r *change.Record) error {

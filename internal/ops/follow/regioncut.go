@@ -46,7 +46,7 @@ func (r *Region) CutOver(ctx context.Context, acceptLoss bool) (*Loss, error) {
 		case pact.Stage != ingest.Following:
 			return nil, ErrNotFollowing
 		}
-		last, err := r.lastHeader(ctx)
+		last, err := lastHeader(ctx, r.From, r.options())
 		switch {
 		case err != nil:
 			return nil, err

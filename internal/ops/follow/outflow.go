@@ -1,0 +1,329 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// An Outflow keeps its position in a key of the server, and changes that in the same MULTI as the keys. So each change applies once,
+// whatever is killed, and also if the server goes back to an older state. WATCH on that key lets only the latest run write.
+
+// outBatchBytes of commands make a MULTI, unless one request has more.
+const outBatchBytes = 1 << 20
+
+var (
+	// ErrReplaced ends a run once a later one has begun.
+	ErrReplaced = errors.New("another export has taken over")
+	// ErrNoExport means that a server has no position of this feed.
+	ErrNoExport = errors.New("no export of this cluster to that server is under way")
+)
+
+// outPosition is how far a server has followed a feed.
+type outPosition struct {
+	// Run is drawn by each run.
+	Run uint64 `json:"run"`
+	// Segment is the next to apply, but for its first Steps. It is zero until a base has been loaded whole.
+	Segment uint64 `json:"segment"`
+	Steps   int    `json:"steps"`
+	// Through is the date before which the server has every acknowledged write.
+	Through cluster.Millis `json:"through_ms"`
+	// Base is the folder of that base, for as long as a segment may have changes that it has too.
+	Base string `json:"base"`
+	// Evicted is the server's count of evicted keys from before that base.
+	Evicted     int64 `json:"evicted"`
+	TimedFields bool  `json:"timed_fields"`
+	// Ended means that the server has all that the cluster took before it was retired.
+	Ended bool `json:"ended"`
+}
+
+// Outflow keeps a Redis or Valkey server equal to a cluster, from the place of that cluster's feed.
+type Outflow struct {
+	From backup.Storage
+	To   Source
+	// Options are for reading the place. They must have a Tell.
+	Options backup.Options
+
+	server *conn
+	// key is the position's, and stored what this run last saw there.
+	key, stored string
+	at          outPosition
+	batch       outBatch
+	through     atomic.Int64
+}
+
+// Through returns the date before which the server has every acknowledged write, or zero while a base loads. Any goroutine may call it.
+func (o *Outflow) Through() cluster.Millis { return cluster.Millis(o.through.Load()) }
+
+// CheckServer fails unless a server is of a kind that can take an export. It reports whether that has any key.
+func (s *Source) CheckServer(ctx context.Context) (hasKeys bool, err error) {
+	c, err := s.dial(ctx, s.Addrs[0])
+	if err != nil {
+		return false, err
+	}
+	defer c.close()
+	found, err := c.standing()
+	if err == nil && (found.clustered || !found.master) {
+		err = fmt.Errorf("%s is a replica, or part of a Redis cluster: name a master that has all slots to itself", c.addr)
+	}
+	if err != nil {
+		return false, err
+	}
+	databases, err := c.info("keyspace")
+	return len(databases) > 0, err
+}
+
+// Connect reads the server's position, and writes nothing. The connection ends with the context.
+// It fails with ErrNoExport if there is none, and Run may then begin one.
+func (o *Outflow) Connect(ctx context.Context) error {
+	err := backup.Patiently(ctx, o.Options, func() error {
+		_, id, err := feed.Identify(ctx, o.From)
+		o.key = fmt.Sprintf("spotkv-export:%016x", uint64(id))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", o.From, err)
+	}
+	o.server, err = o.To.dial(ctx, o.To.Addrs[0])
+	if err != nil {
+		return err
+	}
+	return o.load()
+}
+
+func (o *Outflow) load() error {
+	v, err := o.server.do("GET", o.key)
+	if err != nil {
+		return err
+	}
+	o.stored, o.at = string(v.Text), outPosition{}
+	if o.stored == "" {
+		return ErrNoExport
+	}
+	if err := json.Unmarshal(v.Text, &o.at); err != nil {
+		return fmt.Errorf("the key %s is not as an export has left it: %w", o.key, err)
+	}
+	o.through.Store(int64(o.at.Through))
+	return nil
+}
+
+// Run follows Connect. It takes over from any earlier run, and returns nil once the server has the feed up to a planned end.
+func (o *Outflow) Run(ctx context.Context) error {
+	err := o.takeOver(ctx)
+	for err == nil && !o.at.Ended {
+		err = o.applySegments(ctx)
+		if errors.Is(err, errNeedsBase) {
+			err = o.loadNextBase(ctx)
+		}
+	}
+	return err
+}
+
+func (o *Outflow) takeOver(ctx context.Context) error {
+	for {
+		err := o.load()
+		if errors.Is(err, ErrNoExport) {
+			var hasKeys bool
+			hasKeys, err = o.To.CheckServer(ctx)
+			if hasKeys {
+				err = fmt.Errorf("%s holds keys, and an export needs an empty server", o.server.addr)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		o.at.Run, o.batch = rand.Uint64(), outBatch{timedFields: o.at.TimedFields}
+		if err := o.commit(); !errors.Is(err, ErrReplaced) {
+			return err
+		}
+	}
+}
+
+// commit runs the batch, and stores the position with it.
+func (o *Outflow) commit() error {
+	o.at.TimedFields = o.batch.timedFields
+	position, err := json.Marshal(o.at)
+	if err != nil {
+		return err
+	}
+	o.batch.run(0, "set", []byte(o.key), position)
+	replies, err := o.exec()
+	if err != nil {
+		return err
+	}
+	o.stored = string(position)
+	o.through.Store(int64(o.at.Through))
+	for _, reply := range replies {
+		if refusal := reply.Err(); refusal != nil {
+			o.at.Segment, o.at.Through, o.at.Ended = 0, 0, false
+			return errors.Join(fmt.Errorf("%s has refused a change, so the next run will load all keys again: %w", o.server.addr, refusal), o.commit())
+		}
+	}
+	return nil
+}
+
+// exec empties the batch into one transaction, which runs only if the position is still the one that this run has stored.
+func (o *Outflow) exec() ([]resp.Value, error) {
+	commands, queued := o.batch.out, o.batch.commands
+	o.batch.out, o.batch.commands = o.batch.out[:0], 0
+	_, err := o.server.do("WATCH", o.key)
+	if err != nil {
+		return nil, err
+	}
+	found, err := o.server.do("GET", o.key)
+	if err == nil && string(found.Text) != o.stored {
+		_, err = o.server.do("UNWATCH")
+		return nil, errors.Join(ErrReplaced, err)
+	}
+	if err == nil {
+		_, err = o.server.do("MULTI")
+	}
+	if err == nil {
+		err = o.server.send(resp.AppendCommand(commands, "EXEC"))
+	}
+	var reply resp.Value
+	for i := 0; i <= queued && err == nil; i++ {
+		reply, err = o.server.receive()
+	}
+	if err == nil && reply.Kind == resp.Nil {
+		err = ErrReplaced
+	}
+	return reply.Items, err
+}
+
+func (o *Outflow) commitIfFull() error {
+	if len(o.batch.out) < outBatchBytes {
+		return nil
+	}
+	return o.commit()
+}
+
+func (o *Outflow) evicted() (int64, error) {
+	stats, err := o.server.info("stats")
+	return number(stats["evicted_keys"]), err
+}
+
+// loadNextBase empties the server, which serves nobody yet.
+func (o *Outflow) loadNextBase(ctx context.Context) error {
+	base, folder, err := awaitBase(ctx, o.From, o.at.Segment, o.Options)
+	if err != nil {
+		return err
+	}
+	o.Options.Tell(fmt.Sprintf("Loading the base %s.", folder))
+	evicted, err := o.evicted()
+	if err != nil {
+		return err
+	}
+	o.at, o.batch = outPosition{Run: o.at.Run, Evicted: evicted}, outBatch{}
+	o.batch.run(0, "flushall", []byte("async"))
+	err = backup.EachEntry(ctx, folder, base, 0, o.Options, func(e command.Entry) error {
+		if err := o.batch.addEntry(&e); err != nil {
+			return err
+		}
+		return o.commitIfFull()
+	}, func(int) error { return nil })
+	if err != nil {
+		return err
+	}
+	o.at.Segment, o.at.Base, o.at.Through = base.Segment+1, backup.FolderName(folder), cluster.Millis(base.Started.UnixMilli())
+	return o.commit()
+}
+
+// applySegments returns nil after the feed's end.
+func (o *Outflow) applySegments(ctx context.Context) error {
+	base, err := overlappingBase(ctx, o.From, o.at.Segment, o.at.Base, o.Options)
+	if errors.Is(err, errNeedsBase) {
+		o.at.Segment = 0
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	segments, failure := readSegments(ctx, o.From, o.at.Segment, o.Options)
+	for segment := range segments {
+		if err := o.applySegment(segment, base); err != nil || segment.End {
+			return err
+		}
+		if o.at.Base == "" {
+			base = nil
+		}
+	}
+	return failure()
+}
+
+func (o *Outflow) applySegment(segment *feed.Segment, base *backup.Manifest) error {
+	if segment.Forced {
+		return errors.New("a second region has taken over from the cluster: export from that one")
+	}
+	if len(segment.Gaps) > 0 {
+		o.Options.Tell(fmt.Sprintf("Segment %d has a gap: %v.", segment.Number, segment.Gaps[0]))
+		return errNeedsBase
+	}
+	for o.at.Steps < len(segment.Steps) {
+		if err := eachLacking(segment.Steps[o.at.Steps], base, o.batch.addRecord); err != nil {
+			return fmt.Errorf("segment %d: %w", segment.Number, err)
+		}
+		o.at.Steps++
+		if err := o.commitIfFull(); err != nil {
+			return err
+		}
+	}
+	o.at.Segment, o.at.Steps, o.at.Through, o.at.Ended = segment.Number+1, 0, max(o.at.Through, segment.Through), segment.End
+	if base != nil && !base.MayOverlapAfter(&segment.Header) {
+		o.at.Base = ""
+	}
+	return o.commit()
+}
+
+// CheckUnevicted follows Connect, and fails if the server has dropped keys for lack of memory.
+func (o *Outflow) CheckUnevicted() error {
+	evicted, err := o.evicted()
+	if err == nil && evicted > o.at.Evicted {
+		return fmt.Errorf("%s has evicted %d keys: give it more memory, empty it, and export again", o.server.addr, evicted-o.at.Evicted)
+	}
+	return err
+}
+
+// Finish follows a Run that has returned nil. It gives the keys their true lifetimes, and deletes the position.
+func (o *Outflow) Finish() error {
+	if err := o.CheckUnevicted(); err != nil {
+		return err
+	}
+	databases, err := o.server.databases()
+	if err != nil {
+		return err
+	}
+	for _, db := range databases {
+		if err := o.bringBackIn(db); err != nil {
+			return fmt.Errorf("set the lifetimes in database %d: %w", db, err)
+		}
+	}
+	if _, err := o.server.do("SELECT", "0"); err != nil {
+		return err
+	}
+	_, err = o.server.do("DEL", o.key)
+	return err
+}
+
+func (o *Outflow) bringBackIn(db command.DB) error {
+	_, err := o.server.do("SELECT", strconv.Itoa(int(db)))
+	for cursor := ""; cursor != "0" && err == nil; {
+		var next resp.Value
+		next, err = o.server.do("EVAL", bringBack, "0", cmp.Or(cursor, "0"), strconv.FormatUint(codec.Flag(o.at.TimedFields), 10))
+		cursor = string(next.Text)
+	}
+	return err
+}
