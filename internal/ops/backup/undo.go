@@ -18,9 +18,6 @@ import (
 // An undo is a restore to a moment that has only the keys which the feed shows to have changed since. A key that the moment lacks
 // is in it as one that has long expired, and the restore deletes those. So it has all the rules of a restore, also for tokens.
 
-// undoPatience is how long an undo waits for the feed to reach its start.
-const undoPatience = 30 * time.Second
-
 // Undone is a key that an undo puts back.
 type Undone struct {
 	DB  command.DB
@@ -51,7 +48,11 @@ type undoing struct {
 // PlanUndo makes an Undo in an empty place, with every change of the matching keys that was acknowledged before the call.
 func (m *Moment) PlanUndo(ctx context.Context, to Storage, o Options) (*Undo, error) {
 	u := &undoing{Options: &o, now: cluster.Millis(time.Now().UnixMilli()), changed: map[recordKey]*Undone{}}
-	if err := u.awaitFeed(ctx, m.place); err != nil {
+	through, err := o.awaitFeed(ctx, m.place, time.UnixMilli(int64(u.now)))
+	if err == nil && through < u.now {
+		err = fmt.Errorf("the feed reaches only %s, so it is not known which keys have changed since. Is `spotkv backup --follow` running?", feed.Date(through))
+	}
+	if err != nil {
 		return nil, err
 	}
 	records, _, err := m.cut(ctx, &o, u)
@@ -77,27 +78,6 @@ func (m *Moment) PlanUndo(ctx context.Context, to Storage, o Options) (*Undo, er
 	})
 	slices.SortFunc(undo.Keys, func(a, b *Undone) int { return cmp.Or(cmp.Compare(a.DB, b.DB), strings.Compare(a.Key, b.Key)) })
 	return undo, err
-}
-
-func (u *undoing) awaitFeed(ctx context.Context, place Storage) error {
-	for began := time.Now(); ; {
-		var last *feed.Header
-		err := u.retry(ctx, isPassing, func() (err error) {
-			last, err = feed.Last(ctx, place)
-			return err
-		})
-		switch {
-		case err != nil || last.Through >= u.now:
-			return err
-		case last.End || time.Since(began) > undoPatience:
-			return fmt.Errorf("the feed reaches only %s, so it is not known which keys have changed since. Is `spotkv backup --follow` running?", feed.Date(last.Through))
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollInterval):
-		}
-	}
 }
 
 // checkGaps takes a segment after the moment's base.

@@ -29,20 +29,16 @@ type Moment struct {
 // FindMoment checks that a place's feed reaches a time, and finds the last base that was finished by then.
 // The zero time stands for the latest that the feed reaches.
 func FindMoment(ctx context.Context, place Storage, at time.Time, o Options) (*Moment, error) {
-	var last *feed.Header
-	err := o.retry(ctx, isPassing, func() (err error) {
-		last, err = feed.Last(ctx, place)
-		return err
-	})
+	through, err := o.awaitFeed(ctx, place, at)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", place, err)
 	}
 	if at.IsZero() {
-		at = time.UnixMilli(int64(last.Through))
+		at = time.UnixMilli(int64(through))
 	}
 	m := &Moment{Time: at.Truncate(time.Millisecond), place: place}
-	if m.date() > last.Through {
-		return nil, fmt.Errorf("the feed reaches only %s. Name that time or an earlier one, or pass --until latest", feed.Date(last.Through))
+	if m.date() > through {
+		return nil, fmt.Errorf("the feed reaches only %s. Name that time or an earlier one, or pass --until latest", feed.Date(through))
 	}
 	var earliest time.Time
 	m.Base, m.Folder, err = o.newestBase(ctx, place, func(base *Manifest) bool {
@@ -56,6 +52,32 @@ func FindMoment(ctx context.Context, place Storage, at time.Time, o Options) (*M
 		return nil, errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun")
 	}
 	return nil, fmt.Errorf("no base is as old as that: the earliest time that can be restored is %s", feed.Date(cluster.Millis(earliest.UnixMilli()+1)))
+}
+
+// longestLag is how long after a time a feed may still be on its way there.
+const longestLag = 20 * time.Second
+
+// awaitFeed returns the date that a feed reaches. It first waits for a time that has only just passed.
+func (o *Options) awaitFeed(ctx context.Context, place Storage, at time.Time) (cluster.Millis, error) {
+	for {
+		var last *feed.Header
+		err := o.retry(ctx, isPassing, func() (err error) {
+			last, err = feed.Last(ctx, place)
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		age := time.Since(at)
+		if int64(last.Through) >= at.UnixMilli() || last.End || age < 0 || age > longestLag {
+			return last.Through, nil
+		}
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
 }
 
 func (m *Moment) date() cluster.Millis { return cluster.Millis(m.Time.UnixMilli()) }
