@@ -2,9 +2,14 @@
 """Writers of every type run while shards split, a cell is added, shippers are killed and frozen, nodes die, and the keys are flushed and restored.
 A scheduled job applies the lines to Valkey.
 
-Right: after each step Valkey has the cluster's keys, with no gap, and `restore --until` gives each of those moments in an empty cluster.
+Right: after each step Valkey has the cluster's keys, with no gap, and `restore --until` gives each of those moments in an empty cluster, as `--undo` does in place.
 """
+import fnmatch
+
+import lib
 from feeds import *
+
+lib.TIME_LIMIT = 400
 
 
 def story():
@@ -64,6 +69,13 @@ def story():
         expect(done.returncode == 0, f"after {name}, `changes` said {done.stderr[-300:]}")
         expect_same(moments[name][1], contents(consumer.valkey), f"after {name}, the consumer's copy")
         say(name, len(moments[name][1]), "keys,", consumer.lines, "lines,", fleet.health())
+    for name, pattern in ("a restore", "[lz]:*"), ("splits", "*"):
+        before, wanted = contents(client), moments[name][1]
+        done = feed.restore(fleet, "--until", moments[name][0], "--undo", "--match", pattern)
+        expect(done.returncode == 0, f"the undo said {done.stderr[-300:]}")
+        undone = lambda key: fnmatch.fnmatchcase(key[1].decode(), pattern)
+        wanted = {key: value for key, value in wanted.items() if undone(key)} | {key: value for key, value in before.items() if not undone(key)}
+        expect_same(wanted, contents(client), f"after an undo of {pattern}, the cluster")
     fleet.kill(*fleet.awake(), "shipper")
     other, _ = small_cluster(5, nodes=5)
     reader = other.gateway("--allow-flush")

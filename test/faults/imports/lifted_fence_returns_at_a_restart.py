@@ -22,6 +22,7 @@ def story():
     with open(os.path.join(replica.dir, "conf"), "w") as conf:
         conf.write(f"bind 127.0.0.1\nport {replica.port}\nlogfile log\nreplicaof 127.0.0.1 {master.port}\n")
     need(master.ask("DEBUG", "POPULATE", 300_000) == "OK", "no keys")
+    need(master.ask("ACL", "SETUSER", "default", "-client|tracking") == "OK", "no ACL")  # so that every key is compared behind the fence
     start_on_file(replica)
     replica.await_master()
     watcher = sentinel(fleet, master, "sentinel down-after-milliseconds shop 30000")
