@@ -5,6 +5,7 @@ The cut-over fails, lifts the fence, and says that the source's setting is as be
 Right: docs/migration.md says that if the cut-over fails, "the source takes writes again". It still does after a restart.
 CONTROL=1 fails over before the cut-over, and interrupts that instead.
 """
+import lib
 from following import PROGRAM, Follower, Server
 from lib import *
 from source_clusters import role, sentinel
@@ -16,6 +17,7 @@ def story():
     def start_on_file(server):
         server.process = fleet.processes[f"server{server.port}"] = subprocess.Popen([PROGRAM, "./conf"], cwd=server.dir)
         server.process.ends_by = signal.SIGKILL
+        lib._processes.append(server.process)
         need(within(30, lambda: server.ask("PING") == "PONG", 0.05), "a server did not start")
     master, replica = Server(fleet), Server(fleet)
     replica.kill()
