@@ -50,33 +50,6 @@ def transfer():
     return "EVAL", "redis.call('DECRBY', KEYS[1], 7) redis.call('INCRBY', KEYS[2], 7) redis.call('SET', KEYS[3], 1) return ARGV[1]", 3, a, b, f"done:{name}", name
 
 
-def rare_write():
-    """Writes that lines of JSON cannot repeat, or that race with an expiry. Only database 0 has these keys."""
-    r = random.randrange
-    stream, hash_, brief, group, field = f"groups:{r(3)}", f"fields:{r(3)}", f"brief:{r(6)}", f"group{r(2)}", f"field{r(60)}"
-    return random.choice((
-        ("XADD", stream, "MAXLEN", 60, "*", "f", "x" * r(100)), ("XADD", stream, "*", "f", "y" * r(100)), ("XGROUP", "CREATE", stream, group, 0, "MKSTREAM"),
-        ("XREADGROUP", "GROUP", group, f"worker{r(3)}", "COUNT", 2, "STREAMS", stream, random.choice(">>0")), ("XAUTOCLAIM", stream, group, f"worker{r(3)}", 200, 0, "COUNT", 2),
-        ("EVAL", "local p = redis.call('XPENDING', KEYS[1], ARGV[1]) return p[2] and redis.call(ARGV[2], KEYS[1], ARGV[1], p[2])", 1, stream, group, "XACK"),
-        ("XGROUP", "DELCONSUMER", stream, group, f"worker{r(30)}"),
-        ("HSET", hash_, field, "v" * r(200)), ("HSET", hash_, field, "w" * r(200)), ("HPEXPIRE", hash_, random.choice((r(1, 900), 10**8)), "FIELDS", 1, field),
-        ("HPERSIST", hash_, "FIELDS", 1, field), ("HINCRBYFLOAT", hash_, "number", 0.1),
-        ("RPUSH", brief, *["z" * 300] * r(1, 5)), ("PEXPIRE", brief, r(1, 300)), ("PERSIST", brief), ("RENAME", brief, f"brief:{r(6)}"),
-        ("PFADD", "visitors", r(10**6)), ("SETBIT", "bits", r(10**5), 1), ("GEOADD", "couriers", r(90), r(80), field), ("ONCE", uuid.uuid4().hex, "INCR", "orders"),
-    ))
-
-
-def details(client):
-    """What `contents` leaves out."""
-    found = {(name, "fields"): [left > 0 for left in client("HPTTL", name, "FIELDS", 60, *[f"field{i}" for i in range(60)])] for name in map("fields:{}".format, range(3))}
-    for stream in map("groups:{}".format, range(3)):
-        found[stream, "groups"] = client("XINFO", "GROUPS", stream)
-        for group in "group0", "group1":
-            pending = client("XPENDING", stream, group, "-", "+", 1000)
-            found[stream, group] = pending if isinstance(pending, Err) else [(entry, worker, count) for entry, worker, _, count in pending]
-    return found
-
-
 def pipelines(port, over):
     client = Client(port)
     while not over.wait(0.03):
