@@ -28,6 +28,9 @@ A round trip took 0.5 ms, and yet a gateway waited 15 to 49 ms before it asked a
 | Not kept: the roll goes by the median write, and by queues that last | 7.8 | 19.1 | 36 | 8.63 |
 | Not kept: hedges after 2.5 round trips for 4 | 7.5 | 18.1 | 34 | 8.77 |
 
+With ticks, passing over took the median from 36 ms to 33 and the p99 from 118 to 113, for 4% more frames.
+One run on a real cell, with the quicker roll too, gained nothing: 76 and 254 ms against 78 and 213, with 10% more packets. Its hosts differed, and rolls were 2,400 of about 20,000 more frames a second.
+
 By themselves: taking the urging write gained nothing that showed, the heir 2 ms of p99, and the leaders' passing over 5. A mean of round trips did about as well as the latest one, 35 against 36.
 
 | Real: writes' p99 over the whole run; in the worst 10 s, ms | Seed 1 | Seed 2 | Seed 3 |
@@ -93,6 +96,15 @@ In the simulation with ticks and an ample network, direct polls had a median of 
 
 In two runs of a real cell, every stall of over 2 s, and the longest of 1.9 s, was at a gateway of one box. In the first that box lost 48% of its time, and its nodes' steps took up to 430 ms, of which under a tenth was work.
 A pipeline takes its rounds in series, and each meets such a stop. Other boxes' gateways saw up to 1.96 s in the same second. That box held eight nodes, and so perhaps three voters of a shard, but this was not traced.
+
+**One cause was ours.** In the storm `pause` all the slowest calls were reads that a leader did not hold when it was asked. A node that wakes from a pause of a second must learn the time before it reads, and dropped reads until then.
+The gateway's resend takes twice the suspicion timeout, which that very pause has stretched to 0.6 s. So a pause of 1 s could stall a read for 2.2 s. The node now keeps such reads for that round trip (`node/postponed.go`).
+The storm's stall went from 3.89 and 3.57 s to 3.68 and 3.53 on seeds 1 and 2, against a limit of 4. What is left there is a network that the waking machines fill, with round trips of 200 ms and lost packets. Whether the real cell's stalls were such reads is unknown.
+
+## Large commands
+
+Five nodes and a gateway shared one busy core with 7 spinning processes, and got six `ZADD`s of 20,000 members. Two got `UNKNOWN`, and the others took 1.3 to 2.6 s. In release 0.9, which has no takeovers, one did, and the others took 1.4 to 2.2 s.
+The leader changed under nearly every command in both. With 3 spinning processes none of eight failed in either. So takeovers do not make [that bug](bugs/unknown-under-overload.md) much worse, and it is not mended.
 
 ## What stands in the way
 
