@@ -23,8 +23,6 @@ const (
 	// while space is plentiful, falling to the least as it runs out.
 	mostGarbage  = 1. / 4
 	leastGarbage = 1. / (2 * disk.RowsPerGarbage)
-	// garbageUrgency is that of merges once garbage, with the unused parts of files, is twice what is allowed.
-	garbageUrgency = 4
 	// Garbage below leastGarbageBytes, in a shard or a file, is not worth a merge.
 	leastGarbageBytes = 16 << 10
 	// Garbage below idleGarbageBytes in all is no reason to hurry, while space is plentiful.
@@ -159,7 +157,8 @@ func (s surveyor) survey(versions []*version) (found survey) {
 	// Garbage may take half of the space that is otherwise spare.
 	spare := max(room-tightBelow-rows/disk.RowsPerGarbage+garbage, 0) / 2
 	s.allowed = min(max(spare/(rows+1), leastGarbage), mostGarbage)
-	s.urgency = max(garbageUrgency*((garbage+float64(unused))/(s.allowed*rows+min(spare, idleGarbageBytes)+ownFileBytes)-1), 0)
+	// Merges have no pace once garbage, with the unused parts of files, is twice what is allowed.
+	s.urgency = max(fullUrgency*((garbage+float64(unused))/(s.allowed*rows+min(spare, idleGarbageBytes)+ownFileBytes)-1), 0)
 	s.urgency = max(s.urgency, fullUrgency*(tightBelow-room)/(tightBelow-urgentBelow))
 
 	// A merge out of shared files takes space, and frees it only when all their other tables have left too.

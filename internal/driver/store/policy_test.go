@@ -111,3 +111,18 @@ func TestCheckpointsDoNotWaitForMergesThatCannotStart(t *testing.T) {
 		f.write(1, []int{n}, 100)
 	}
 }
+
+// Under steady writes every shard always has some merge due.
+func TestAFileThatOneSmallTableKeepsIsFreedFirstAndInAHurry(t *testing.T) {
+	v := &version{life: new(life)}
+	pretend(v, new(file), 40*mib, 40*mib)
+	sparse := &file{size: 200 * mib}
+	pretend(v, sparse, mib/2, mib/2)
+	for range compactDepth {
+		pretend(v, new(file), 3*mib, 3*mib)
+	}
+	due := surveyor{free: 1 << 40, now: time.Now().Add(settleTime)}.survey([]*version{v}).merges[0]
+	if len(due) == 0 || fileOf(due[0].tables[0]) != sparse || due[0].urgency < fullUrgency {
+		t.Errorf("the small merges that are due are %+v", due)
+	}
+}

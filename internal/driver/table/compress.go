@@ -54,19 +54,19 @@ func mayShrink(head, tail []byte) bool {
 	return !looksRandom(head)
 }
 
-// looksRandom counts the different values among 256 bytes from all over b. Noise has about 162, and text under 80.
+// looksRandom counts the different values among 128 bytes from all over b. Noise has about 101, and text under 60.
 func looksRandom(b []byte) bool {
-	const runs, runBytes, mostValues = 32, 8, 128
+	const runs, runBytes, mostValues = 16, 8, 78
 	var seen [256]byte
 	stride := (len(b) - runBytes) / (runs - 1)
 	for run := range runs {
-		for _, value := range b[run*stride:][:runBytes] {
+		for _, value := range (*[runBytes]byte)(b[run*stride:]) {
 			seen[value] = 1
 		}
 	}
 	values := 0
-	for word := range slices.Chunk(seen[:], 8) {
-		values += bits.OnesCount64(le.Uint64(word))
+	for at := 0; at < len(seen); at += 8 {
+		values += bits.OnesCount64(le.Uint64(seen[at:]))
 	}
 	return values > mostValues
 }
