@@ -7,14 +7,38 @@ This builds step 5 of [the design](takeover-and-order.md#order-of-building). The
 A long pipeline was a train, which locks its keys. Trains of several gateways took turns on a hot key. On uneven hosts their queue jammed, and [the guard](rounds.md#long-pipelines) then sent all pipelines in rounds for 10 s.
 That guard was also the p99 of 0.6 to 3.5 s with four gateways: 64 commands are 30 to 40 rounds, on any number of shards.
 
-The targets were three times etcd for deep pipelines, 0.7 of unordered through four gateways, and four commands at 1.3 times one. **Marks meet none of them.** They end the jam, and that is why they stay.
+The targets were three times etcd for deep pipelines, 0.7 of unordered through four gateways, and four commands at 1.3 times one. **Marks meet none of them.** They serve about as many requests as trains. They halve the tail of long pipelines on uneven hosts, and that is why they stay.
 
 ## What they gain
 
-**The simulation,** with `go test ./internal/lab/detsim -run TheTailOfPipelines -pipeline-table 1 -v`. One seed, Zipf keys. The p99 of pipelines without a transaction, in ms, and in brackets of those with one.
+**The simulation,** with `go test ./internal/lab/detsim -run TheTailOfPipelines -pipeline-table 1 -v`. Twelve gateways, Zipf keys, pipelines of up to 64, and the p99 in ms for seeds 1 to 5.
 
+| Pipelines | Trains | Marks |
+|---|--:|--:|
+| Uneven hosts | 278, 402, 1,527, 500, 503 | **234, 237, 350, 231, 288** |
+| With 5% of writes in transactions: those that have none | 183, 517, 496, 232, 451 | 222, 208, 301, 169, 388 |
+| Those that have one | 195, 413, 762, 178, 484 | 400, 395, 584, 323, 607 |
+| Quiet hosts, seed 1 | 78 | 81 |
+| With 5% of writes in transactions: those that have none | 62 | 63 |
+| Those that have one | **68** | 173 |
 
-**Real processes,** with `bench/peak`. Six nodes on 16 quiet cores, 100,000 Zipf keys of 1 KiB, 70% reads, 32 connections. Three runs of 1.5 s in turn, in thousands a second. Here every long pipeline took marks, crowded or not.
+A pipeline with a transaction has twice the median that it had. With the main job's short pipelines, 64 gateways and one pipeline in a hundred of 32 commands, the p99 of all fell from 204 to 63 on quiet hosts, and from 320 to 198 on uneven ones, in one seed.
+
+**Real processes,** with `bench/peak`. Six nodes on 16 quiet cores, 100,000 Zipf keys of 1 KiB, 70% reads, 32 connections. Three runs of 1.5 s in turn, in thousands a second, with no time stolen. As it is built:
+
+| Shards, gateways, depth | Trains | Marks where crowded | The worst p99 in ms: trains; marks |
+|---|--:|--:|--:|
+| 24, 1, 64 | 57, 97, 98 | 118, 96, 95 | 59; 32 |
+| 24, 1, 192 | 151, 162, 169 | 190, 158, 162 | 79; 67 |
+| 24, 4, 8 | 17, 15, 14 | 16, 15, 16 | 46; 50 |
+| 24, 4, 16 | **32, 26, 25** | 26, 21, 24 | 41; 36 |
+| 24, 4, 64 | **78, 66, 70** | 61, 50, 65 | 60; 59 |
+| 24, 4, 192 | **95, 111, 108** | 89, 92, 107 | 162; 168 |
+| 256, 4, 16 | 18, 16, 16 | 17, 15, 19 | 69; 71 |
+| 256, 4, 64 | 38, 30, 28 | 33, 31, 36 | 141; 99 |
+| 256, 4, 192 | 56, 49, 54 | **63, 54, 58** | 216; 150 |
+
+The first two rows are trains in both. **With few shards and quiet hosts, marks cost about a seventh.** In the next table every long pipeline took marks, crowded or not. It is from another machine, where trains jammed in two runs.
 
 | Shards, gateways, depth | Trains | Marks | The worst p99 in ms: trains; marks |
 |---|--:|--:|--:|
@@ -29,7 +53,7 @@ The targets were three times etcd for deep pipelines, 0.7 of unordered through f
 | 24, 1, 192 | **71, 140, 173** | 100, 104, 130 | 174; 334 |
 | 24, 1, 192, all writes | **75, 108, 124** | 77, 86, 106 | 213; 145 |
 
-Unordered, four gateways made 117 to 187 on 256 shards and 173 to 249 on 24. So order is at 0.33 and 0.46 of that, up from 0.30 and about the same as before.
+Unordered, four gateways made 117 to 187 on 256 shards and 173 to 249 on 24. So order is at 0.33 and 0.46 of that, and trains at 0.30 and 0.50.
 **Through one gateway a train is quicker,** since nobody refuses it and it takes two rounds, not three. So marks are used only on shards where another gateway has lately wanted the same keys. Quiet keys then do not depend on the sequencer either.
 
 ## What stands in the way of the peak
@@ -67,13 +91,14 @@ Timestamps from synchronized clocks would give one round, and would break the pr
 | Transactions that meet a mark take one | Marks that are refused by locks | One transaction a second on a hot key would have kept all gateways on trains |
 | A digest in the log, and the reply sent ahead | The reply in the log | That would log every value that is read, five times |
 | A rehearsal | Limits at the run | A batch whose other shares have run cannot be made smaller |
-| A pipeline with up to two transactions is cut there | One train | Its other commands then lock nothing. Such a pipeline takes twice as long on quiet hosts, and half as long in the tail on uneven ones |
+| A pipeline with up to two transactions is cut there | One train | Its other commands then lock nothing. As one marked train it had half the median on quiet hosts. But on uneven ones the p99 of all others was 366, 568, 689, 195 and 452 ms, against 222, 208, 301, 169 and 388 |
 
 ## What went wrong on the way
 
 - **Commands were kept only in the leader's memory,** to spare the log. A tester killed a gateway together with a node, and 4 of 48 pipelines were left with holes. The manual promises a prefix. Marks now log their commands, and only the sequencer can bar a batch.
 - **Live batches found out whether the sequencer was back.** With shard 0 down, other shards' keys stalled for a second in every ten, and commands failed. An empty draw now does that.
 - **Gateways of 0.9 did not know the refusal,** and failed their transactions after the upgrade. They get an ordinary conflict, and the shard refuses marks for a while, or they would never get a turn.
+- **A script with an undeclared key went round for ever,** since each attempt forgot the tag that the last had come to. A tester found that in the simulation. It now keeps its plan, and tries without marks in between.
 - **Three rounds did not fit the hold** where each call takes a second. Two old tests showed it. Such a cluster fails the empty draw, and so keeps to trains.
 - **Marked transactions kept each other marked.** With every write a transaction on slow disks, one long pipeline in 500 made a third of them fail, since a marked one cannot leave its hot shard unlocked. A shard now refuses marks once four queue on a tag.
   That ends it on quiet hosts. On uneven ones that load is past capacity either way, and still worse with marks: 219, 15 and 490 of 9,000 failed by seed, against 0, 4 and 166.
@@ -81,7 +106,7 @@ Timestamps from synchronized clocks would give one round, and would break the pr
 ## What is left
 
 - Trains, the jam rule and the cut-off at eight requests remain, for quiet keys, for pipelines of many transactions or patient writes, and before format 8. So this is a third way to keep order, and not a replacement.
-- If a leader dies between sending a run's entry and its reply, a reply of over 512 bytes is lost. Its reads get `NOTAPPLIED`, and its writes `UNKNOWN`. Three killed nodes and three gateways cost 21 of 165,000 commands.
+- If a leader dies between sending a run's entry and its reply, a reply of over 512 bytes is lost. Its reads get `NOTAPPLIED`, and its writes `UNKNOWN`. One run that killed several nodes and gateways lost 21 replies in 165,000.
 - A marked script that comes to an undeclared tag begins again with that tag. One that comes to a new tag each time gets no turn while marks overlap on its keys.
 - A gateway whose draw is late withdraws its marks. If the draw was saved all the same, and the gateway stops before all are withdrawn, the rest run.
 

@@ -122,11 +122,11 @@ func TestShortPipelinesDoNotCollapseOnUnevenHosts(t *testing.T) {
 	}
 }
 
-// These have a p99 of about 0.2 s. As trains they had 0.8 s.
+// These have a p99 of about 0.3 s. As trains they jammed in this weather, and had 1.5 s.
 func TestLongPipelinesDoNotJamOnUnevenHosts(t *testing.T) {
 	t.Parallel()
-	seen, _ := mainJob{longest: 64, uneven: true, length: 10 * time.Second}.play(t, 1)
-	if seen.failed > 0 || seen.at(0.99) > 450*time.Millisecond {
+	seen, _ := mainJob{longest: 64, uneven: true, length: 10 * time.Second}.play(t, 3)
+	if seen.failed > 0 || seen.at(0.99) > 700*time.Millisecond {
 		t.Errorf("pipelines have jammed: %v", seen)
 	}
 }
