@@ -32,7 +32,7 @@ var markMutants = []struct {
 		{turnsFile, "turn.number <= heardAt", "turn.number != 0 && turn.number <= heardAt"},
 		{turnsFile, "u.byID[mark.ID].number <= marked", "u.byID[mark.ID].number-1 < marked"},
 	}},
-	{"tries that pass marks", pastALateStep, miscounted, []edit{
+	{"tries that pass marks", "TestOneOrderExplainsMarkedPipelines", miscounted, []edit{
 		{turnsFile, "return t.Marks().Meet(eval.Use{Tags: tags})", "return false"},
 	}},
 	{"a mark on a key that an unmarked transaction has locked", "TestAMarkWaitsForAnUnmarkedTransaction", miscounted, []edit{
