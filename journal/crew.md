@@ -47,7 +47,7 @@ Now the poller and the router put a client on one queue. A worker takes up to 16
 - **One queue, and not a loop for each processor.** With fixed shares, each event at a middling load wakes another thread, and one deep pipeline holds up its neighbours.
   A further worker is called only when more clients are due than there are workers.
 - **The rule for closes is unchanged:** no input is handled before a look that began after its read.
-- **TLS clients keep their goroutines,** and gain nothing. A read of TLS may write, and so wait behind a client that has stopped reading. No worker may wait for a client.
+- **TLS clients kept their goroutines,** and gained nothing, [until later](cost-at-the-peak.md#tls). A read of TLS may write, and so wait behind a client that has stopped reading. No worker may wait for a client.
 - A write that the socket does not take whole goes to the client's own goroutine, with its deadline as before.
 
 ## Reads at the leader
