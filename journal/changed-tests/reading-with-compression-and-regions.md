@@ -13,3 +13,4 @@ A model that wrote none of the product read these changes.
 | `scenarios/changes_test.go` | Two more examples of the manual | Only additions |
 | `lifted_fence_returns_at_a_restart` | Its source refuses `CLIENT TRACKING`, so the cut-over stops writes for long enough to fail over meanwhile | Its assertions are unchanged. The reader made this change, at the proposal of the cut-over's author |
 | The audit's `TestShortPipelines` | Its body is shared with `TestDeepPipelines` | The reader's own. Its rooms, faults, draws and limits are unchanged |
+| `history_check.py` | A `DBSIZE` that is too high by no more than the expired keys is listed as a limit, and fails nothing | The reader's own, and **weaker,** as the promise is: the count may now include expired keys, as in Redis. The lower bound, and the bound for deleted keys, stay. No run has yet shown such a count |
