@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,7 +22,9 @@ const (
 	// Twice as many save a twentieth of the frames, but come in bursts that can overflow a busy network's queues.
 	promotionBatch = 8
 	// changesPerMachine bounds the changes of configuration under way. A cell that is slow to finish them is then slow to get more.
+	// A cell of dense machines has more to change in the same notice, and may have one under way for every shardsPerChange.
 	changesPerMachine = 1.25
+	shardsPerChange   = 80
 	// orderTimeout is how long an order may go unanswered before it is decided again.
 	orderTimeout = 300 * time.Millisecond
 	// maxRetryDelay bounds the rest given to a shard that keeps ignoring orders.
@@ -185,7 +188,7 @@ func (p *Planner) serve(from ticket, last class) (after ticket) {
 			continue // see moveLeaders
 		}
 		inBatch := t.class == promotion && t.batch == previous.batch
-		inPace := p.pacing.allowanceOf(t.class).credit >= 1 && float64(len(q.sent)) < changesPerMachine*float64(len(p.fleet.machines))
+		inPace := p.pacing.allowanceOf(t.class).credit >= 1 && len(q.sent) < p.mostChanges()
 		if len(p.out) >= orderBudget || (t.class != rescue && !inBatch && !inPace) {
 			return ticket{}
 		}
@@ -199,6 +202,10 @@ func (p *Planner) serve(from ticket, last class) (after ticket) {
 		}
 	}
 	return after
+}
+
+func (p *Planner) mostChanges() int {
+	return max(int(math.Ceil(changesPerMachine*float64(len(p.fleet.machines)))), len(p.shards)/shardsPerChange)
 }
 
 // heldBack reports whether refining or levelling must wait. They follow every earlier class in the cell, which may make them needless.

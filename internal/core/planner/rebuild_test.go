@@ -41,3 +41,20 @@ func TestAMachineThatSaidItWouldRestartIsAwaited(t *testing.T) {
 	atMost(t, "bytes copied while it may return", float64(m.copied), 0)
 	m.rebuildStandbys(2 * time.Minute)
 }
+
+// If a change takes 200 ms, a wave's promotions end within the notice only if a hundredth of the shards change at once.
+func TestADenseCellHasMoreChangesUnderWay(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, benchFleet.with(func(l *layout) { l.shards = 16000 }))
+	m.run(deadAfter)
+	m.reclaim(30*time.Second, m.pool(0)...)
+	m.run(time.Second)
+	for range 10 { // too soon for an order to be given up
+		m.now += tick
+		m.planner.Advance(m.now, agreed(m.now))
+		m.planner.Plan()
+	}
+	if underWay := len(m.planner.queue.sent); underWay < 160 || underWay > 320 {
+		t.Errorf("%d changes are under way", underWay)
+	}
+}
