@@ -36,6 +36,8 @@ type opening struct {
 	abroad bool
 	// homing says that it is a guest's place as a voter.
 	homing bool
+	// from is the machine that a move would relieve, or nil.
+	from *machine
 	// timely leaves out the machines that are booked up with standbys.
 	timely bool
 }
@@ -50,6 +52,11 @@ func (o *opening) routine() bool { return o.safe == cluster.ReplicationFactor }
 // suits reports whether a group's pool is free, and its machines are of the kind that the opening takes.
 func (o *opening) suits(g *group) bool {
 	return !o.all.hasPool(g.pool) && (!o.routine() || g.onDemand == o.anchor)
+}
+
+// levelsPool reports whether a machine is a lighter one beside the machine that is relieved.
+func (o *opening) levelsPool(m *machine) bool {
+	return o.from != nil && m.group == o.from.group && m.weight < o.from.weight
 }
 
 func (o *opening) asVoter(m *machine) int { return o.voters.crowding(m.group.site) }
@@ -160,7 +167,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 		return false
 	case o.anchor && !p.fleet.takesAnchor(m, s):
 		return false
-	case o.routine() && !o.anchor && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight && (!o.homing || m.replicas >= fewReplicas):
+	case o.routine() && !o.anchor && !o.levelsPool(m) && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight && (!o.homing || m.replicas >= fewReplicas):
 		return false // past that, the fleet does not allow a better spread
 	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.fleet.newcomer(m))):
 		return false
