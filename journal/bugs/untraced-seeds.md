@@ -104,3 +104,24 @@ Two of those failed:
 31400010424 fails in all four. Every machine has a notice, and disks are nearly full. A shard gives up a voter that has a week left, though another of its three voters has 7 s, and so it parks.
 It can drop that voter only for another shard's first copy. But the deadlines of all other shards' last copies are 12 minutes away or more.
 [The terms](../../docs/guarantees.md#terms) allow that trade, and the bound does not. The remedy is in `planner/room.go`: of the shards that could make room, prefer one whose other voters last longest. It was not built.
+
+## Sweeps while marks came in
+
+Each sweep had 700 fresh seeds on the newest code, and no commit had over 2,100. So still none has passed 30,000.
+
+| Mode | Commits | Seeds | Failed |
+|---|---|--:|--:|
+| Plain | `d3dfabe9` twice, `0583da7b`, `74a0db27`, `f6d0507c`, `1f0c41cc`, `ab2ec94d`, `ae05fc05` | 5,600 | 0 |
+| `-deep` | `b567413e`, `29d2e2b9`, `0fd33aac`, `270e282f` | 2,800 | 0 |
+| `-upgrade` | `d3dfabe9`, `f6d0507c`, and with `-deep` `ab2ec94d`, `270e282f` | 2,800 | 0 |
+| `-feed` | `e65301ee`, `28efe43a` | 1,400 | 2 |
+
+Both failures, 40172800130 and 41486000627, are "a standby that is outrun stays": it was not dropped within 10 s. In the first a takeover came meanwhile, and the new leader had the standby fetch the shard.
+The second was not traced to its end. The guess is that unshipped changes count among the shard's bytes, so the log never outweighs the shard. Both are open.
+
+Two storms are close to their limits, so any change of timing can fail them:
+
+| Storm | What is close | Why |
+|---|---|---|
+| `pause` | The longest stall was 3.1 to 4.0 s on ten seeds, against 4 s | The box wakes after 2 s, and the cell is then overloaded for 2 s more. The longest waits are for shards with most of their voters in that box |
+| `starved-boxes`, seed 6 | The reads' p99 was 37.9 ms against 36.9. Five other seeds used 30 to 70% of their limits | Its false verdicts go on for 3 s, and the check allows 2. Later slow reads come in bursts, half of them on shards with no starved voter |
