@@ -25,10 +25,8 @@ Every saved write must reach the feed, whatever command made it, also one that i
 
 ## Cost
 
-[Performance](../docs/performance.md#the-feed-of-changes) has the figures. The aims were under 5% more CPU and under 10% more p99 in a wave. Both are missed.
-The p99 rises as much in the calm. I guess that this is the shipper asking every shard in the same instant, so spreading a round over its second is the first thing to try.
+[Performance](../docs/performance.md#the-feed-of-changes) has the figures, and [feed-cost.md](feed-cost.md) what was done about them.
 In a profile on four shared cores, 1.3% of a node's time was in the feed's own code, and asking an idle shard cost about 40 µs.
-At the peak of writes, checkpoints come faster than the shipper's rounds, so fresh changes reach the tables and are compacted. Extra rounds for busy shards should mend that, and were not tried.
 
 ## Limits
 

@@ -10,7 +10,7 @@
 
 **Cost.** Writes stop for a whole comparison. That grows with the data. `follow_live.py` has 50,000 to 58,000 keys, and its writes had stopped for 0.37 s (one run).
 On a heavily shared machine they then stopped for 2.3, 2.4, 3.2, 3.7 and 6.4 s. The last failed its limit of 5 s. So the comparison now reads both sides at once, and seeks the cluster's extra keys meanwhile. Two runs then gave 1.8 and 2.4 s.
-Comparing only the keys that were written meanwhile would be shorter for large, cold data. It was not built: it would trust the stream or the events that are to be checked.
+Comparing only the keys that were written meanwhile would be shorter for large, cold data. It was not built then: it would trust the stream or the events that are to be checked. [The source's tracking](../short-cut-over.md) has since made that possible.
 
 **Still so.** Before the cut-over, reads of such a stream or search can differ from the source's. The follower cannot take the source's value then, since that may already hold writes that it has yet to replay.
 
