@@ -30,6 +30,11 @@ Rounds now come up to eight times as often once each brings 8 KiB a shard. Six n
 
 That is a gain of 5% and 11%, and a loss of 21% in the run with stolen time. It is less than I had hoped.
 
+## Both together
+
+Off and on in turn, with the host to themselves, by the medians of three runs: CPU is 7% higher, where the limit is 5%, and the runs overlap. A wave's p99 is 2% lower for reads and 7% higher for writes, within the limit.
+The calm's is 17% higher, and the peak 21% lower. [Performance](../docs/performance.md#the-feed-of-changes) has the ranges.
+
 ## What stands in the way
 
 CPU: in one cluster that was turned off, on, and off again, on shared cores, a request took 751, 767 and 743 µs. With the shipper paused it also took 767, so the rounds cost nothing that shows.
