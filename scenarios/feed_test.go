@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -37,6 +38,8 @@ const fedAccounts, fedQueues, fedJobs = 24, 4, 40
 type fedCluster struct {
 	*simulation
 	place string
+	// transfers counts the acknowledged transfers of money.
+	transfers atomic.Int64
 }
 
 // background starts a command, which ends with the test at the latest.
@@ -92,11 +95,14 @@ func (c *fedCluster) request(pair []int, name string) {
 	ctx := c.Context()
 	switch rand.IntN(6) {
 	case 0:
-		_, _ = c.client.TxPipelined(ctx, func(p redis.Pipeliner) error {
+		_, err := c.client.TxPipelined(ctx, func(p redis.Pipeliner) error {
 			p.DecrBy(ctx, fmt.Sprint("account:", pair[0]), int64(pair[2]))
 			p.IncrBy(ctx, fmt.Sprint("account:", pair[1]), int64(pair[2]))
 			return nil
 		})
+		if err == nil {
+			c.transfers.Add(1)
+		}
 	case 1:
 		c.client.LMove(ctx, fmt.Sprint("queue:", pair[0]%fedQueues), fmt.Sprint("queue:", pair[1]%fedQueues), "left", "right")
 	case 2:
@@ -236,6 +242,23 @@ func (c *fedCluster) loseMajority(key string) {
 	})
 }
 
+// addCell returns once a new cell has some of the shards.
+func (c *fedCluster) addCell() {
+	c.Log("a cell is added")
+	c.ends(c.operate("growth", "on", "--cell-machines", "6", "--split-mb", "1"), 0, "")
+	pools := map[string]bool{}
+	for _, m := range c.machines(func(m provider.Machine) bool { return m.Role == provider.Spot }) {
+		pools[m.Pool] = true
+	}
+	for pool := range pools {
+		c.do("add", "--pool", pool, "--count", "4")
+	}
+	c.until("the new cell has a shard", func() bool {
+		cells := query[admin.Status](c.simulation, "status").Cells
+		return len(cells) > 1 && cells[1].Shards.Total > 0
+	})
+}
+
 func (c *fedCluster) changes(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(c.Context(), binary, append([]string{"changes", "--from", c.place, "--until", "now", "--match", "marker"}, args...)...)
 	cmd.Stdout = new(bytes.Buffer)
@@ -246,7 +269,9 @@ func (c *fedCluster) changes(args ...string) *exec.Cmd {
 func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	long(t)
 	t.Parallel()
-	c := &fedCluster{up(t, workDir(t), "--no-namespaces", "--shards", "6", "--split-mb", "1", "--allow-flush", "--replace-after", "1s"), filepath.Join(t.TempDir(), "place")}
+	c := &fedCluster{simulation: up(t, workDir(t), "--no-namespaces", "--shards", "6", "--split-mb", "1", "--allow-flush", "--replace-after", "1s")}
+	c.place = filepath.Join(t.TempDir(), "place")
+	second := newRegion(t, "--shards", "3", "--split-mb", "2")
 	for job := range fedJobs {
 		c.must(c.client.RPush(t.Context(), "queue:0", fmt.Sprint(job, strings.Repeat(".", 300))).Err())
 	}
@@ -255,6 +280,7 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	first, firstFolder := c.baseAfter(1)
 	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 	c.ends(c.changes("--since", "start", "--checkpoint", checkpoint), 0, "before the feed")
+	second.background(second.follow(c))
 	stop := c.load()
 
 	t.Log("shards split while the only shipper is dead")
@@ -275,6 +301,10 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	}
 	busy, busyFolder := c.baseAfter(c.shipped().Number)
 
+	if os.Getenv("SPOTKV_FEED_CELL") == "1" { // which takes 24 more processes
+		c.addCell()
+	}
+
 	t.Log("a database is flushed, and old carts are restored")
 	c.shipped()
 	underLoad := time.Now()
@@ -284,16 +314,22 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	defer other.Close()
 	c.until("the flush works", func() bool { return other.FlushDB(t.Context()).Err() == nil })
 	c.ends(c.operate("restore", "--from", busyFolder.String(), "--existing", "overwrite", "--match", "cart:*"), 0, "Restored")
+	// Most transfers are between two shards, and so are moments.
+	for n := int64(100); n <= 1500; n += 100 {
+		c.until("there are more transfers", func() bool { return c.transfers.Load() >= n })
+	}
 	stop()
 	moments := c.rebuild(first, firstFolder, true)
 	c.rebuild(busy, busyFolder, true)
 	t.Logf("the totals hold at %d moments", moments)
-	if moments < 100 {
+	if moments < 1000 {
 		t.Error("those are too few")
 	}
 
 	t.Log("a moment under load is restored")
 	c.restoreMoney(underLoad)
+	second.awaitSame(c)
+	second.checkSame(c)
 
 	t.Log("a recovery makes a gap, and a base makes up for it")
 	c.awaitHealth()
@@ -314,6 +350,9 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	}
 	c.ends(c.changes("--checkpoint", checkpoint, "--skip-gaps"), 0, `"op":"gap"`)
 	c.ends(c.operate("status"), 0, "The last gap is in segment")
+
+	second.awaitSame(c)
+	second.checkSame(c)
 
 	t.Log("pruning leaves the feed to a new shipper, and not to an old reader")
 	for _, shipper := range shippers {

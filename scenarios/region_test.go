@@ -29,8 +29,8 @@ func (c *fedCluster) follow(source *fedCluster, flags ...string) *exec.Cmd {
 func (c *fedCluster) awaitSame(source *fedCluster) {
 	mark := fmt.Sprint(time.Now().UnixNano())
 	source.shipped()
-	source.insist("set", "marker", mark)
-	c.until("the follower has caught up", func() bool { return c.client.Get(c.Context(), "marker").Val() == mark })
+	source.insist("set", "latest", mark)
+	c.until("the follower has caught up", func() bool { return c.client.Get(c.Context(), "latest").Val() == mark })
 }
 
 // contents returns all that a backup has, but for what expires at once, and for the gateways' own tokens.
