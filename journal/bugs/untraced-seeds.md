@@ -105,7 +105,7 @@ Two of those failed:
 It can drop that voter only for another shard's first copy. But the deadlines of all other shards' last copies are 12 minutes away or more.
 [The terms](../../docs/guarantees.md#terms) allow that trade, and the bound does not. The remedy is in `planner/room.go`: of the shards that could make room, prefer one whose other voters last longest. It was not built.
 
-## Sweeps while marks came in
+## Sweeps with deep pipelines
 
 Each sweep had 700 fresh seeds on the newest code, and no commit had over 2,100. So still none has passed 30,000.
 
