@@ -27,6 +27,11 @@ What the 210 doomed nodes still held when they went was not recorded. A doomed s
 | The planner rests after a status, and starting nodes get a brief one | A pass for each step with an asker | Three a second at most | By construction |
 | A planner that has stepped back stays back for ten minutes | 20 s | | `TestAPlannerThatKeepsStandingStillStepsBack` |
 
+In a real cell on 16 boxes, five copies then took 17.5 s, against 27.5 on the same boxes before. That is one run each, and the build had other changes too.
+Later the sweep was also slowed while over 256 moves wait. That was not measured by itself.
+
+**`healthy_at_end` can still fail in a fleet on such hosts,** with nothing left to heal. It asks that no voter of any shard is late at one moment, and the calm never met that.
+
 ## What was not done
 
 - **A thread for the planner.** The node's state machines share the roster with it, and the simulation would need a second clock. Not making the work was simpler.

@@ -38,17 +38,26 @@ The profile at 20,000 is flat. The sweep's searches are 2% of it. What is left i
 
 Larger shards on dense nodes are the remedy to measure next.
 
-## Scans that remain
+## Scans
 
-None showed in the profile, but each visits every replica in one step.
+On starved nodes the scans that go by the clock did show. These were shares of a node at 20,000 replicas, and are gone:
+
+| Share | Was | Is |
+|--:|---|---|
+| 3.4% | The metrics visited every replica four times, each 800 ms | Once, and 2,048 of them at a time. Leaders are counted as they come and go |
+| 3.4% | The search for a replica to mend, each 200 ms | Only on a disk that has damage |
+| 1% | Each periodic report made three scans | It uses the running sums |
+| Not seen | A scan whenever the largest replica shrank, `boundBacklog`, and one of a checkpoint's | Part of the rounds of upkeep, or of trimming |
+
+**These still visit every replica in one step.**
 
 | When | What |
 |---|---|
-| Each checkpoint | `checkpoints.store`, twice, and the copy of the list to trim |
-| Every 2 s | `noteListed` and `boundBacklog`. Each periodic report and each scrape of the metrics does too |
+| Each checkpoint | `checkpoints.store`, for the log that it carries; and a trim when memory is short |
+| Every 2 s | `noteListed`. In a cluster with guests, also each report and each round of guests |
 | Each reply of over 16 KiB that is remembered | `Front.remembered` |
-| Whenever the largest replica shrinks | `Host.Sizes` |
+| Each replica that is added or removed | `Host.Sizes` |
 | Each change of a peer | `OnPeerChange` |
-| Each second, off the node's thread | The store's survey still visits every table |
+| Each tick | The replicas that have no leader |
 
-Founding 20,000 shards on five nodes takes about 90 s.
+The last is why founding 20,000 shards on five nodes takes about 400 CPU-seconds: two thirds of that ticks replicas that wait for their turn to campaign.
