@@ -48,6 +48,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Teams](teams.md)
 - [Anchors](anchors.md)
 - [Standbys without the planner, and leaders that even out](stand-ins.md)
+- [Why the full fleet healed late](a-starved-planner.md)
 
 ## Failure and overload
 
@@ -66,6 +67,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [When to try again, and whom to send an entry](second-tries.md)
 - [Overload: where the queue was, and prompt refusals](overload.md)
 - [Retry storms](retry-storms.md)
+- [Passing over machines that lag, and what else the slowest writes wait for](passing-over.md)
 
 ## Time
 
@@ -96,6 +98,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Short pipelines run in rounds, with no lock](rounds.md)
 - [A transaction's hot key goes last](hot-key-goes-last.md)
 - [Bitmaps, HyperLogLogs and SORT](bitmaps-counts-and-sort.md)
+- [Long pipelines by marks in the log](marks.md)
 
 ## Storage
 
@@ -107,6 +110,9 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Refusing writes before a disk is full](full-disks.md)
 - [What a bad block may cost](bad-blocks.md)
 - [The sweep goes before writers once its debt refuses writes](sweep-before-writers.md)
+- [Compressing tables](compression.md)
+- [Filters apart from indexes](cold-reads.md)
+- [The space of sustained overwrites, and the cost of a restore](space-of-overwrites.md)
 
 ## Network and large fleets
 
@@ -140,6 +146,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Uneven hosts, as a setting](uneven-hosts.md)
 - [Where the time goes, in the full fleet and in one cell](where-the-time-goes.md)
 - [Work for each replica](many-replicas.md)
+- [One cell, with the builds in turn](a-cell-in-turn.md)
+- [The cost of an operation](cost-at-the-peak.md)
 
 ## Operating
 
@@ -172,6 +180,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [The autoscaler](autoscaler.md)
 - [Gateways as one server](gateways-as-one.md)
 - [Estimating the bill](estimating-the-bill.md)
+- [What the feed costs, and when the shipper asks](feed-cost.md)
+- [A second region](second-region.md)
+- [A short cut-over from Redis](short-cut-over.md)
+- [Undoing in place, and moving out live](undo-and-moving-out.md)
 
 ## Testing
 
@@ -198,6 +210,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A review of the faster paths](review-of-faster-paths.md)
 - [Random streams of the simulation](random-streams.md)
 - [The fault checks after the losses of 0.9 were closed](fault-checks-after-the-losses.md)
+- [Trying the feed, regions, compression and marks from outside](trying-the-new-parts.md)
 
 ## Figures of earlier releases
 

@@ -83,6 +83,7 @@ The first three rows kept their data on a loop device, and the others on the box
 
 ## What stands in the way
 
+Later entries follow these up: [the rounds](marks.md), [the ticks and hops](a-cell-in-turn.md), [the gateway](cost-at-the-peak.md), [the churn](passing-over.md) and [the healing](a-starved-planner.md).
 The machines mostly wait, so what must change is how they coordinate. In order of size:
 
 1. **A pipeline is about three rounds in series.** One request a round trip had a median of 28 ms where pipelines had 79. Only a fifth of polls are repeats, so it is the order itself.
