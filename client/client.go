@@ -69,7 +69,6 @@ type Options struct {
 
 type backend interface {
 	txn.Backend
-	Format() cluster.Format
 	Started() time.Time
 	Close() error
 }
@@ -89,7 +88,7 @@ func newClient(b backend, hold time.Duration) *Client {
 	now := func() cluster.Now {
 		return cluster.Now{Mono: time.Since(b.Started()), Wall: cluster.Millis(time.Now().UnixMilli())}
 	}
-	return &Client{backend: b, writes: newWrites(), txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: now, After: after, Hold: hold, Format: b.Format})}
+	return &Client{backend: b, writes: newWrites(), txns: txn.New(b, txn.Options{Session: rand.Uint64(), Now: now, After: after, Hold: hold})}
 }
 
 // Database returns a client for one of the databases 0 to 15; Dial's is for 0.

@@ -1,15 +1,31 @@
-# Long pipelines by marks in the log
+# Long pipelines by marks in the log: built, measured, not kept
 
-This builds step 5 of [the design](takeover-and-order.md#order-of-building). The argument is in [the manual](../docs/replication.md#long-pipelines). It is model-made, and so are its tests and reviews.
+This was step 5 of [the design](takeover-and-order.md#order-of-building). **None of it is in the product.** It is model-made, and so are its tests and reviews.
+`marks.patch` has all of it: the code, the argument as a section of `docs/replication.md`, the simulation's tests and ten planted bugs. It applies to the commit that added it. Commit `949ea463` is the last that had marks built in.
+
+In short: a batch logs a mark with its commands in each shard, then a draw in shard 0, whose index is its position. Each shard runs its share in that order. Lone commands wait for the marks that they find, and transactions that meet one take marks too.
+
+## Why it is not kept
+
+- On real processes it serves no more than trains do, and a seventh less with few shards.
+- It halves the tail of long pipelines on uneven hosts, but that was seen only in the simulation.
+- It brings new failures: lost replies when a leader dies, a script that can starve, and a need for shard 0. Service outranks the tail.
+- It replaces nothing, so it is a third way to keep order.
+
+**What to try next, for the jam.** The largest gain was not for long pipelines, but for the short ones beside them: with one long pipeline in a hundred, the p99 of all fell from 204 to 63 ms in one seed.
+I did not trace whether that is the trains' locks on hot keys, or the guard that then sends long pipelines in rounds for 10 s. Trace that first, with the patch's `long` field in `mainjob_test.go`, which needs no marks.
+If it is the guard, let it end when the queue has gone. If it is the locks, try a train that leaves the keys it only reads unlocked also when it has a ticket. Neither was tried.
 
 ## The problem
 
 A long pipeline was a train, which locks its keys. Trains of several gateways took turns on a hot key. On uneven hosts their queue jammed, and [the guard](rounds.md#long-pipelines) then sent all pipelines in rounds for 10 s.
 That guard was also the p99 of 0.6 to 3.5 s with four gateways: 64 commands are 30 to 40 rounds, on any number of shards.
 
-The targets were three times etcd for deep pipelines, 0.7 of unordered through four gateways, and four commands at 1.3 times one. **Marks meet none of them.** They serve about as many requests as trains. They halve the tail of long pipelines on uneven hosts, and that is why they stay.
+The targets were three times etcd for deep pipelines, 0.7 of unordered through four gateways, and four commands at 1.3 times one. **Marks meet none of them.** They serve about as many requests as trains.
 
 ## What they gain
+
+The commands below need the patch.
 
 **The simulation,** with `go test ./internal/lab/detsim -run TheTailOfPipelines -pipeline-table 1 -v`. Twelve gateways, Zipf keys, pipelines of up to 64, and the p99 in ms for seeds 1 to 5.
 
@@ -24,7 +40,7 @@ The targets were three times etcd for deep pipelines, 0.7 of unordered through f
 
 A pipeline with a transaction has twice the median that it had. With the main job's short pipelines, 64 gateways and one pipeline in a hundred of 32 commands, the p99 of all fell from 204 to 63 on quiet hosts, and from 320 to 198 on uneven ones, in one seed.
 
-**Real processes,** with `bench/peak`. Six nodes on 16 quiet cores, 100,000 Zipf keys of 1 KiB, 70% reads, 32 connections. Three runs of 1.5 s in turn, in thousands a second, with no time stolen. As it is built:
+**Real processes,** with `bench/peak`. Six nodes on 16 quiet cores, 100,000 Zipf keys of 1 KiB, 70% reads, 32 connections. Three runs of 1.5 s in turn, in thousands a second, with no time stolen. As the patch has it:
 
 | Shards, gateways, depth | Trains | Marks where crowded | The worst p99 in ms: trains; marks |
 |---|--:|--:|--:|
@@ -103,8 +119,9 @@ Timestamps from synchronized clocks would give one round, and would break the pr
 - **Marked transactions kept each other marked.** With every write a transaction on slow disks, one long pipeline in 500 made a third of them fail, since a marked one cannot leave its hot shard unlocked. A shard now refuses marks once four queue on a tag.
   That ends it on quiet hosts. On uneven ones that load is past capacity either way, and still worse with marks: 219, 15 and 490 of 9,000 failed by seed, against 0, 4 and 166.
 
-## What is left
+## What is left in the patch
 
+- **An open bug.** `go test ./internal/lab/detsim -all-seeds -timing 1 -run TestOneOrderExplainsMarkedPipelines/4` at `949ea463` leaves a mark standing in a healthy cluster, for over 30 s. I did not trace it.
 - Trains, the jam rule and the cut-off at eight requests remain, for quiet keys, for pipelines of many transactions or patient writes, and before format 8. So this is a third way to keep order, and not a replacement.
 - If a leader dies between sending a run's entry and its reply, a reply of over 512 bytes is lost. Its reads get `NOTAPPLIED`, and its writes `UNKNOWN`. One run that killed several nodes and gateways lost 21 replies in 165,000.
 - A marked script that comes to an undeclared tag begins again with that tag. One that comes to a new tag each time gets no turn while marks overlap on its keys.
@@ -112,5 +129,6 @@ Timestamps from synchronized clocks would give one round, and would break the pr
 
 ## Checks
 
-`test/mutants/marks_test.go` has the model's bugs that this design can have, and those of settling and of lost replies. The model's others concern notices, which are not built.
-`cmd/detsim -deep` meets marks with all other faults, splits among them.
+The patch's `test/mutants/marks_test.go` has the model's bugs that this design can have, and those of settling and of lost replies. The model's others concern notices, which are not built.
+`cmd/detsim -deep` meets marks with all other faults, splits among them. Some 800 such seeds, on several versions, found no wrong answer.
+`bench/ordercheck` through four gateways found none either, while gateways and nodes were killed and paused.

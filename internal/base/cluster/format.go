@@ -26,8 +26,6 @@ const Format7 Format = 7
 //   - a gateway's roll calls and urges, by which a waiting call replaces its leader
 //   - compressed tables (table.Compressed), on disks and in snapshots
 //   - the questions that gateways ask each other through the planner, and the heaviest keys in reports and the status
-//   - the questions that gateways ask each other through the planner
-//   - marks, the steps that order pipelines by them, and tentative replies
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

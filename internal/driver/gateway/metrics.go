@@ -60,7 +60,6 @@ func (s *server) registerMetrics() {
 	for outcome, count := range map[string]func(txn.Counts) uint64{
 		"committed": func(c txn.Counts) uint64 { return c.Committed },
 		"read":      func(c txn.Counts) uint64 { return c.Read },
-		"marked":    func(c txn.Counts) uint64 { return c.Marked },
 		"conflict":  func(c txn.Counts) uint64 { return c.Conflicts },
 		"aborted":   func(c txn.Counts) uint64 { return c.Aborted },
 		"refused":   func(c txn.Counts) uint64 { return c.Refused },

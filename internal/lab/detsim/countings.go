@@ -29,10 +29,8 @@ type counting struct {
 	keys   int
 	// adds is the share of commands that write, and longer the chance that a pipeline has one more.
 	adds, longer float64
-	// untied is the share of the usual transactions that it leaves out.
-	untied  float64
-	history []*check.Counting
-	stopped bool
+	history      []*check.Counting
+	stopped      bool
 }
 
 // countTogether has them count through both gateways, or only write through one, while transactions are upset.
@@ -104,7 +102,7 @@ func (c *counting) keepSending(p *process, stream *txn.Stream, last *check.Count
 		var batch []*check.Counting
 		for len(batch) == 0 || (!lone && c.chance(c.longer)) {
 			last = &check.Counting{Outcome: check.Unknown, Start: c.now, Follows: last}
-			for len(last.Counts) == 0 || (!lone && c.chance(0.2*(1-c.untied))) {
+			for len(last.Counts) == 0 || (!lone && c.chance(0.2)) {
 				last.Counts = append(last.Counts, check.Count{Key: c.rand.IntN(1 + c.rand.IntN(c.keys)), Adds: c.chance(c.adds)})
 			}
 			batch = append(batch, last)

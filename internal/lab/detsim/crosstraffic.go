@@ -86,7 +86,7 @@ func (c coordinated) after(d time.Duration, do func()) { c.p.w.after(d, func() {
 // bootCoordinator goes with a gateway's new session. The old one's pipeliners break.
 func (w *world) bootCoordinator(g *gateway) {
 	backend := coordinated{g.router, g.process}
-	options := txn.Options{Session: uint64(g.session), Now: g.process.clocks, After: backend.after, Hold: hold, WriteHold: hold, Format: g.router.Format}
+	options := txn.Options{Session: uint64(g.session), Now: g.process.clocks, After: backend.after, Hold: hold, WriteHold: hold}
 	if g.session%2 == 0 { // the others are like the Go client
 		options.Evaluator = command.NewEvaluator(script.New)
 	}

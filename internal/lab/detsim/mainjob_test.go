@@ -20,8 +20,6 @@ var pipelineTable = flag.Uint64("pipeline-table", 0, "with this seed, print the 
 type mainJob struct {
 	// longest is the most requests in a pipeline. Every length is equally common.
 	longest int
-	// long is the share of pipelines that have 32 requests and no transaction instead.
-	long float64
 	// transactions is the share of writes that are a MULTI on two tags.
 	transactions float64
 	// rate is the requests a second, of all the gateways.
@@ -65,7 +63,7 @@ func (job mainJob) play(t *testing.T, seed uint64) (plain, atomic *tail) {
 	coordinators := make([]*txn.Coordinator, len(cell.gateways))
 	for i, g := range cell.gateways {
 		backend := coordinated{g.router, g.process}
-		coordinators[i] = txn.New(backend, txn.Options{Session: uint64(1 + i), Now: g.process.clocks, After: backend.after, WriteHold: gatewayWriteHold, Format: g.router.Format})
+		coordinators[i] = txn.New(backend, txn.Options{Session: uint64(1 + i), Now: g.process.clocks, After: backend.after, WriteHold: gatewayWriteHold})
 	}
 	cell.setup.syncTime = cmp.Or(job.syncTime, cell.setup.syncTime)
 	if job.uneven {
@@ -98,11 +96,7 @@ func (job mainJob) play(t *testing.T, seed uint64) (plain, atomic *tail) {
 func (job mainJob) drawPipeline(c *counting) (batch []*check.Counting) {
 	zipf := func() int { return int(math.Pow(float64(c.keys), c.rand.Float64())) }
 	var last *check.Counting
-	length := 1 + c.rand.IntN(job.longest)
-	if job.long > 0 && c.chance(job.long) {
-		length, job.transactions = 32, 0
-	}
-	for range length {
+	for range 1 + c.rand.IntN(job.longest) {
 		last = &check.Counting{Outcome: check.Unknown, Start: c.now, Follows: last, Counts: []check.Count{{Key: zipf(), Adds: c.chance(writeShare)}}}
 		if last.Counts[0].Adds && c.chance(job.transactions) {
 			last.Counts = append(last.Counts, check.Count{Key: zipf(), Adds: true})
@@ -122,27 +116,16 @@ func TestShortPipelinesDoNotCollapseOnUnevenHosts(t *testing.T) {
 	}
 }
 
-// These have a p99 of about 0.3 s. As trains they jammed in this weather, and had 1.5 s.
-func TestLongPipelinesDoNotJamOnUnevenHosts(t *testing.T) {
-	t.Parallel()
-	seen, _ := mainJob{longest: 64, uneven: true, length: 10 * time.Second}.play(t, 3)
-	if seen.failed > 0 || seen.at(0.99) > 700*time.Millisecond {
-		t.Errorf("pipelines have jammed: %v", seen)
-	}
-}
-
 func TestTheTailOfPipelines(t *testing.T) {
 	if *pipelineTable == 0 {
 		t.Skip("needs -pipeline-table")
 	}
 	for _, uneven := range []bool{false, true} {
 		for _, job := range []mainJob{{longest: 1}, {longest: 4}, {longest: 4, transactions: 0.05}, {longest: 8}, {longest: 16}, {longest: 64},
-			{longest: 16, transactions: 0.05}, {longest: 64, transactions: 0.05},
-			{longest: 4, long: 0.01, transactions: 0.05, rate: 6000, gateways: 64}, {longest: 1, long: 0.002, transactions: 1, rate: 3000, gateways: 64, syncTime: 10 * time.Millisecond},
 			{longest: 4, transactions: 0.1, rate: 6000, gateways: 64}, {longest: 4, rate: 6000, gateways: 64}, {longest: 4, transactions: 0.2, rate: 6000, gateways: 64}, {longest: 4, transactions: 0.4, rate: 6000, gateways: 64},
 		} {
 			job.uneven, job.length = uneven, 10*time.Second
-			t.Run(fmt.Sprintf("uneven=%v,rate=%d,longest=%d,long=%v,transactions=%v", uneven, job.rate, job.longest, job.long, job.transactions), func(t *testing.T) {
+			t.Run(fmt.Sprintf("uneven=%v,rate=%d,longest=%d,transactions=%v", uneven, job.rate, job.longest, job.transactions), func(t *testing.T) {
 				t.Parallel()
 				plain, atomic := job.play(t, *pipelineTable)
 				t.Logf("%v. With transactions: %v", plain, atomic)

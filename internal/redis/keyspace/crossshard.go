@@ -4,8 +4,6 @@ import (
 	"bytes"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // CrossShard is what limits and locks a request that is a part of a transaction across shards.
@@ -57,11 +55,8 @@ func (x *Access) LockedOut(row []byte) bool {
 	return locked && !bytes.Equal(lock.Value, x.Owner)
 }
 
-// CheckLock gives the request up if it must wait for a row. Every use of a key comes here first.
+// CheckLock gives the request up if it must wait for a row.
 func (x *Access) CheckLock(row []byte) error {
-	if len(row) >= cluster.RowPrefixLen {
-		x.Used.Add(cluster.RowHash(row))
-	}
 	if x.Locks == nil || !x.LockedOut(row) {
 		return nil
 	}

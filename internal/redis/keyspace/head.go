@@ -190,11 +190,8 @@ func (x *Access) ReadHead(h *Head) error {
 	if !x.Span.Contains(x.rowKey) {
 		return Misroute(x.Call)
 	}
-	if h.Lockable() {
-		err := x.CheckLock(x.rowKey)
-		if err != nil {
-			return err
-		}
+	if err := x.CheckLock(x.rowKey); err != nil {
+		return err
 	}
 	value, ok := x.GetRow(x.rowKey)
 	if x.CrossShard != nil && h.Lockable() {

@@ -58,7 +58,7 @@ type computation struct {
 // compute carries out an attempt.
 func (a *attempt) compute() {
 	c := &computation{attempt: a, fetchedFrom: a.stream.c.mono()}
-	c.held = a.locks || a.step.Position != 0 || (a.write && (a.queued || a.conflicts > 0))
+	c.held = a.locks || (a.write && (a.queued || a.conflicts > 0))
 	a.locking, c.image.pieces = c.held, make([]piece, len(a.plan.parts))
 	a.visitAll(func(p *part) ask { return c.fetch(p, p.keys) }, func() {
 		c.image.states = command.EndDeclared(c.image.states)

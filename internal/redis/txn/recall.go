@@ -189,10 +189,6 @@ func (a *attempt) checkPace() {
 		return
 	}
 	a.leaveYard() // it waits for something such as an election, which must not hold up the others
-	if a.lockless && (a.drawing || a.running > 0) {
-		a.checkRuns()
-		return
-	}
 	holding := slices.ContainsFunc(a.visits, func(v visit) bool { return (v.locked || v.marked) && v.calls == 0 })
 	stepping := !a.anyTry(noTry) || slices.ContainsFunc(a.visits, func(v visit) bool { return v.busy || (v.marked && !v.locked) })
 	if a.over || (!a.isCarrier() && (!holding || !stepping || took+period <= a.patience)) {

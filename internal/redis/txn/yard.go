@@ -26,8 +26,6 @@ const (
 type class struct {
 	proto   resp.Proto
 	locking bool
-	// lockless means that they go by marks alone.
-	lockless bool
 	// alone means that it takes no second job.
 	alone bool
 }

@@ -12,7 +12,7 @@ import (
 
 // Summary is what attestations say of a log, committed or not.
 type Summary struct {
-	// Written has, for each bucket, an index after which no entry changes, locks or marks its rows.
+	// Written has, for each bucket, an index after which no entry changes or locks its rows.
 	Written [wire.Buckets + 1]uint64
 	// Time is the latest in any entry.
 	Time cluster.Millis
@@ -45,9 +45,6 @@ func (s *Summary) Add(entries []*raftpb.Entry) {
 			Step: func(step *wire.Step) {
 				for _, row := range step.Locks {
 					s.Written[BucketOf(row)] = e.GetIndex()
-				}
-				for _, tag := range step.Tags {
-					s.Written[wire.BucketOf(tag)] = e.GetIndex()
 				}
 			},
 		})

@@ -44,7 +44,7 @@ func (l *Leader) admit(q *request, c cost) verdict {
 	f, evaluated := l.front, c.effects != nil
 	full := evaluated && (c.added > 0 || overwrites(c.effects)) && l.office.Full()
 	// A step that ends a transaction's locks was paid for by its prepare.
-	prepaid := q != nil && q.step != nil && !opens(q.step)
+	prepaid := q != nil && q.step != nil && !q.step.Kind.Locks()
 	switch {
 	case q != nil && !f.takesTurn(q):
 		return awaitTurn

@@ -244,9 +244,6 @@ func (t *writeTask) evaluate(e eval.Evaluator, call *eval.Call) {
 func (t *writeTask) finish(call *eval.Call) {
 	l, q := t.leader, &t.request
 	row := l.conflict(t.since, &t.touched)
-	if q.is(wire.Mark) {
-		row, call.Unexpired = nil, 0 // a rehearsal need not be exact
-	}
 	t.end(func() {
 		switch {
 		case !l.admitsWrite(q):
@@ -258,7 +255,7 @@ func (t *writeTask) finish(call *eval.Call) {
 			l.shard.refuse(q, wire.Busy)
 		case call.Unfinished:
 			l.offloadWrite(q, call.Needs, nil) // in that lane it may not need the row
-		case row != nil || expiredBy(call, l.tip.Time) || (!q.is(wire.Mark) && l.claimed.spoils(q, call)):
+		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call):
 			t.widenClaim(row, expiredBy(call, l.tip.Time))
 			l.offloadWrite(q, t.lane, row)
 		case t.lane == eval.Light && l.overtaken(q): // perhaps by a DEL that found nothing, and so changed no row

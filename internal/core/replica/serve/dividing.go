@@ -80,7 +80,7 @@ func (d *dividing) step(stage dividingStage) {
 
 // bars reports whether a step must wait, since it would open a transaction.
 func (d *dividing) bars(s *wire.Step) bool {
-	return d.stage == unlocking && opens(s) && s.Position == 0 && !d.leader.tip.Txns.Get(s.ID).Prepared()
+	return d.stage == unlocking && s.Kind.Locks() && !d.leader.tip.Txns.Get(s.ID).Prepared()
 }
 
 // waiting reports whether time may take it further.

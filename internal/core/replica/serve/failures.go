@@ -17,7 +17,7 @@ func (q *request) duty() string {
 	switch {
 	case q.delivery != nil:
 		return "publishing keyspace events"
-	case q.step != nil && !q.step.Kind.Locks() && !q.step.Kind.OfMark():
+	case q.step != nil && !q.step.Kind.Locks():
 		return "committing a transaction, whose keys stay locked"
 	}
 	return ""

@@ -3,14 +3,13 @@ package serve
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
-// A request that meets a transaction's lock or a mark waits here, and is then evaluated afresh at the end of
+// A request that meets a transaction's lock waits here, and is then evaluated afresh at the end of
 // the log. So does a step whose turn has not come. txns.MayWait keeps them from deadlock.
 
 // lockWait is what a request has waited for so far.
@@ -21,9 +20,6 @@ type lockWait struct {
 	// A request over the whole shard waits for the transactions prepared up to the entry at before. Then it has outwaited them.
 	before    uint64
 	outwaited bool
-	// used is what it had used when it last met a mark, and arrival is when it first did.
-	used    eval.Use
-	arrival txns.Arrival
 	// turn is the last pass that has looked at it, or during which it came.
 	turn uint64
 }
@@ -33,9 +29,6 @@ type lockQueue struct {
 	// waiting has those outside transactions first, and then the steps, in the order of their tickets.
 	waiting line
 	turns   txns.Queue
-	marks   txns.Turns
-	// unmarkedUntil is when it takes marks again.
-	unmarkedUntil time.Duration
 	// due means that one of them may be able to go on.
 	due bool
 	// turn counts the passes over them.
@@ -80,10 +73,6 @@ func (k *lockQueue) awaitedBefore(ticket wire.Ticket, sorted [][]byte) []byte {
 // block takes a request whose evaluation has met a lock, which may have ended since.
 func (l *Leader) block(q *request, row []byte) {
 	holder := l.tip.Txns.Holder(row)
-	if holder != nil && q.step != nil && q.step.Kind.Locks() && (holder.Marked() || q.step.Position != 0) {
-		l.giveWayToMarks(q, eval.Use{})
-		return
-	}
 	l.queueOrYield(q, row, !l.mustYield(q) && (holder == nil || txns.MayWait(q.step, q.riders, holder)))
 	if holder == nil {
 		l.locked.stir()
@@ -105,7 +94,11 @@ func (l *Leader) queueOrYield(q *request, row []byte, wait bool) {
 		l.endStepWith(q, &txns.Ruling{Outcome: wire.StepConflict}, nil)
 		return
 	}
-	q.beginWait()
+	if q.wait == nil {
+		if q.wait = (&lockWait{}); q.step != nil {
+			q.wait.ticket = q.step.Ticket
+		}
+	}
 	if w := q.wait; row != nil && bytes.Equal(row, eval.AllLocks) {
 		w.before = l.End()
 	} else if at, known := slices.BinarySearchFunc(w.rows, row, bytes.Compare); row != nil && !known {
@@ -116,26 +109,15 @@ func (l *Leader) queueOrYield(q *request, row []byte, wait bool) {
 	l.shard.group.Wake()
 }
 
-func (q *request) beginWait() {
-	if q.wait != nil {
-		return
-	}
-	q.wait = &lockWait{}
-	if q.step != nil {
-		q.wait.ticket = q.step.Ticket
-	}
-}
-
 // mayResume reports whether a waiting request is to be evaluated again: to go on, or to give way to a new holder.
 func (l *Leader) mayResume(q *request) bool {
 	w := q.wait
 	free := !slices.ContainsFunc(w.rows, func(row []byte) bool { return l.tip.Txns.Holder(row) != nil })
 	if q.step != nil {
-		free = free && !l.locked.marks.Holds(l.tip.Txns, q.step)
 		return l.mustYield(q) || (free && !l.locked.turns.Holds(q.step) && (!q.step.Alone || l.locked.awaitedBefore(w.ticket, w.rows) == nil))
 	}
 	w.outwaited = w.before != 0 && !l.tip.Txns.PreparedBy(w.before)
-	return free && (w.before == 0 || w.outwaited) && !l.locked.marks.Delays(l.tip.Txns, w.used, w.arrival)
+	return free && (w.before == 0 || w.outwaited)
 }
 
 // resumeLocked lets the waiting requests go on in turn, as far as they can.

@@ -9,7 +9,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica/reads"
-	"github.com/spotkv/spotkv/internal/core/replica/txns"
 )
 
 // This file is a voter's side of a quorum read, which its gateway decides
@@ -62,7 +61,6 @@ type pollTask struct {
 	request
 	reply   wire.Reply
 	logTime cluster.Millis
-	marks   txns.Marks
 }
 
 // look fixes the moment that the answer speaks of. If it reports false, it has declined the poll.
@@ -87,7 +85,7 @@ func (t *pollTask) look(call *eval.Call) bool {
 	t.reply.Since = s.group.Since(t.Poll.Bucket)
 	if t.Poll.Want != wire.WantAttestation {
 		t.reply.Index, t.reply.Attestation.Leads = s.group.Applied(), s.leader != nil && s.leader.tip != nil
-		t.logTime, t.marks = s.ledger.Time, s.ledger.Txns.Marks()
+		t.logTime = s.ledger.Time
 		s.prepareCall(call, s.ledger, s.time())
 	}
 	return true
@@ -103,7 +101,7 @@ func (t *pollTask) fail()   { t.shard.giveUp(&t.request) }
 func (t *pollTask) cancel() { t.fail() }
 
 func (t *pollTask) finish(call *eval.Call) {
-	if call.Unfinished || t.marks.Meet(call.Used) || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime || !keptTo(t.Poll.Bucket, call) {
+	if call.Unfinished || call.Panic != "" || len(t.reply.Body) >= wire.LargeBytes || call.Expired > t.logTime || !keptTo(t.Poll.Bucket, call) {
 		t.reply = wire.Reply{Status: wire.LeaderOnly, Term: t.reply.Term}
 	}
 	if dependsOnTime(call) {

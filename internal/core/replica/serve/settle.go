@@ -75,7 +75,7 @@ func (l *Leader) settleOverdue() {
 // SettledForParking stops new prepares and hurries the others' end. It reports whether parking may go ahead.
 func (l *Leader) SettledForParking() bool {
 	f := l.front
-	if (l.tip.Txns.Locks() == nil && len(l.tip.Txns.Marks()) == 0) || l.shard.group.Config().Parked() {
+	if l.tip.Txns.Locks() == nil || l.shard.group.Config().Parked() {
 		return true
 	}
 	if !l.closing() {
@@ -144,7 +144,7 @@ func (l *Leader) ownRequest(step *wire.Step) *request {
 // dropsWhileParked reports whether a parked shard may log a step. One that only drops a transaction acknowledges
 // no write, and without it a dead gateway's locks would stay, in other shards too, until this one had three voters again.
 func (l *Leader) dropsWhileParked(s *wire.Step) bool {
-	return (s.Kind.Drops() || s.Kind == wire.Withdraw) && l.shard.group.Config().Sealed && l.shard.group.Config().Parked() && !l.office.Parking() && !l.office.HandingOver()
+	return s.Kind.Drops() && l.shard.group.Config().Sealed && l.shard.group.Config().Parked() && !l.office.Parking() && !l.office.HandingOver()
 }
 
 func (q *request) isErrand() bool { return q.step != nil && q.from == 0 }

@@ -18,17 +18,11 @@ import (
 // That is not open to it after a try that takes effect at once.
 const keptPrepareBytes = 512
 
-func (l *Leader) rule(q *request) txns.Ruling {
-	l.hearPosition(q.step)
-	return l.tip.Txns.Rule(l.shard.id, q.step)
-}
+func (l *Leader) rule(q *request) txns.Ruling { return l.tip.Txns.Rule(l.shard.id, q.step) }
 
 // settlesWhileSealed reports whether a request is an errand that a sealed shard may take on the way to a commit. All that the
 // transaction needs is saved already, and the other shards keep their records until this one's is too.
 func (l *Leader) settlesWhileSealed(q *request) bool {
-	if q.isErrand() && q.is(wire.Run) {
-		return l.tip.Txns.Get(q.step.ID).Marked()
-	}
 	return q.isErrand() && slices.Contains([]wire.StepKind{wire.Commit, wire.Show, wire.Probe, wire.Vouch}, q.step.Kind) && l.tip.Txns.Get(q.step.ID).Prepared()
 }
 
@@ -42,16 +36,12 @@ func (l *Leader) admitsStep(q *request) bool {
 		l.makeWay(q)
 	}
 	switch ruling := l.rule(q); {
-	case q.is(wire.Mark) && l.refusesMark(q.step):
-		l.endStepWith(q, &txns.Ruling{Outcome: wire.StepConflict}, nil)
-	case opens(q.step) && q.step.Position == 0 && l.closing(), l.dividing.bars(q.step):
+	case q.step.Kind.Locks() && l.closing(), l.dividing.bars(q.step):
 		l.shard.hold(q)
-	case ruling.Log != nil && (l.locked.turns.Holds(q.step) || l.awaitsTurn(q)):
+	case ruling.Log != nil && l.locked.turns.Holds(q.step):
 		l.queueOrYield(q, nil, true)
 	case len(ruling.Evaluate) > 0:
 		return true
-	case q.is(wire.Mark):
-		l.finishMark(q, nil, nil)
 	default:
 		l.endStepWith(q, &ruling, nil)
 	}
@@ -100,10 +90,6 @@ func (l *Leader) enqueue(q *request) {
 
 // finishStep takes a step that has just been evaluated. Only a prepare can be refused now: it has claimed the space for its commit.
 func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
-	if q.is(wire.Run) {
-		l.finishRun(q, call, reply)
-		return
-	}
 	ruling := l.rule(q)
 	if !q.step.Kind.Locks() {
 		l.addChanges(call)
@@ -112,9 +98,8 @@ func (l *Leader) finishStep(q *request, call *eval.Call, reply []byte) {
 		l.endStepWith(q, &ruling, nil)
 		return
 	}
-	ruling.Evaluated(call.Prepared)
-	if call.Prepared != nil {
-		if row := l.locked.awaitedBefore(cmp.Or(q.step.Ticket, math.MaxUint64), call.Prepared.Locks); row != nil && q.step.Position == 0 {
+	if ruling.Evaluated(call.Prepared); call.Prepared != nil {
+		if row := l.locked.awaitedBefore(cmp.Or(q.step.Ticket, math.MaxUint64), call.Prepared.Locks); row != nil {
 			l.queueOrYield(q, row, q.step.Alone)
 			return
 		}
@@ -149,18 +134,10 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 		return
 	}
 	l.openBatch(l.shard.time())
-	if evaluated == nil && q.step.Kind.OfMark() {
-		evaluated = l.tip.Txns.Recorded(q.step.ID)
-	}
-	reply := l.tip.Txns.Reply(q.step, ruling.Outcome, q.riders, l.front.time+l.front.lead, evaluated)
+	reply := l.tip.Txns.Reply(ruling.Outcome, q.riders, l.front.time+l.front.lead, evaluated)
 	kept := reply
 	if len(evaluated) > keptPrepareBytes && ruling.Outcome == wire.StepDone && q.ownEnd == nil {
-		var digest []byte
-		if q.step.Kind.OfMark() {
-			digest = wire.Digest(evaluated)
-			l.sendTentative(q, evaluated)
-		}
-		kept = l.tip.Txns.Reply(q.step, wire.StepRepeated, q.riders, l.front.time+l.front.lead, digest)
+		kept = l.tip.Txns.Reply(wire.StepRepeated, q.riders, l.front.time+l.front.lead, nil)
 	}
 	l.recordReply(q, reply, kept)
 }
@@ -172,11 +149,10 @@ func (l *Leader) logStep(s *wire.Step) {
 	l.tip.Txns = l.tip.Txns.Apply(s, l.last+1)
 	l.noteLocks(s.Locks)
 	l.noteStep(s, was)
-	l.noteMarkStep(s, was)
 	if was.Prepared() && !l.tip.Txns.Get(s.ID).Prepared() {
 		l.staging.End()
 	}
-	if s.Kind.Locks() || s.Kind.OfMark() || (was != nil && !l.tip.Txns.Get(s.ID).Is(was.Kind)) {
+	if s.Kind.Locks() || (was != nil && !l.tip.Txns.Get(s.ID).Is(was.Kind)) {
 		l.restartPatience(s.ID)
 	}
 	l.locked.stir()

@@ -24,22 +24,13 @@ func (c *Cluster) Open() (n int) {
 	return n
 }
 
-// waiter is a call that has met a lock or a mark.
-type waiter struct {
-	router.Call
-	arrival txns.Arrival
-}
-
 // run carries a call out, now or once it meets no lock. After a step, it tries the calls that wait.
-func (c *Cluster) run(call router.Call) { c.resume(waiter{Call: call}) }
-
-func (c *Cluster) resume(w waiter) {
-	call := w.Call
+func (c *Cluster) run(call router.Call) {
 	if call.Watch != 0 {
 		time.AfterFunc(time.Millisecond, func() { c.watch(call, wire.WatchLife) }) // behind the calls before it, as on a connection
 		return
 	}
-	var again []waiter
+	var again []router.Call
 	id, served := c.lockFor(call)
 	if !served {
 		call.Done(router.Result{Err: router.ErrRegroup})
@@ -49,25 +40,21 @@ func (c *Cluster) resume(w waiter) {
 	now := cluster.Millis(time.Now().UnixMilli()) - s.Lead
 	var reply []byte
 	s.Last.Blocked, s.operator = nil, call.Operator
-	switch step := wire.DecodeStep(call.Body); {
-	case step == nil:
-		reply = s.evaluateBesideMarks(now, &w)
-	case step.Kind == wire.Glance:
-		reply = s.Evaluate(now, call.Write, bytes.Clone(step.Body))
-	default:
+	if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Glance {
+		call.Body = step.Body
+	}
+	if step := wire.DecodeStep(call.Body); step == nil {
+		reply = s.Evaluate(now, call.Write, bytes.Clone(call.Body))
+	} else {
 		riders, ownEnd := txns.Riders(step)
 		moved := s.turns.Take(step, clock()) || slices.ContainsFunc(riders, s.txns.Awaits)
-		moved = s.marks.Hear(s.txns, step) || moved
 		for i := range riders {
 			c.step(id, now, &riders[i], nil)
 		}
-		switch {
-		case s.marks.Holds(s.txns, step):
-			s.Last.Blocked = eval.AllLocks
-		case s.turns.Holds(step):
+		if s.turns.Holds(step) {
 			s.Last.Blocked = eval.AllLocks
 			time.AfterFunc(router.DefaultHold, func() { c.expireMarks(id) })
-		default:
+		} else {
 			reply = c.step(id, now, step, riders)
 		}
 		if ownEnd != nil && s.txns.Awaits(*ownEnd) {
@@ -79,64 +66,29 @@ func (c *Cluster) resume(w waiter) {
 	}
 	blocked := s.Last.Blocked != nil
 	if blocked {
-		c.blocked[id] = append(c.blocked[id], w)
+		c.blocked[id] = append(c.blocked[id], call)
 	}
 	c.locks[id].Unlock()
 	if c.forward(id); !blocked {
 		call.Done(router.Result{Body: reply})
 	}
-	for _, w := range again {
-		c.resume(w)
+	for _, call := range again {
+		c.run(call)
 	}
-}
-
-// evaluateBesideMarks is Evaluate for a request that may have to wait for marks, or yield to them.
-func (s *Shard) evaluateBesideMarks(now cluster.Millis, w *waiter) []byte {
-	reply := s.evaluate(now, w.Write, bytes.Clone(w.Body), nil)
-	switch {
-	case s.Last.Blocked != nil:
-	case w.Yields && s.txns.Marks().Meet(s.Last.Used):
-		s.Last.Tx.Rollback(0)
-		return (&wire.StepReply{Outcome: wire.StepMarked}).Append(nil)
-	case s.marks.Delays(s.txns, s.Last.Used, w.arrival):
-		s.Last.Tx.Rollback(0)
-		s.Last.Blocked, w.arrival = eval.AllLocks, s.marks.Arrive(w.arrival)
-		return nil
-	}
-	s.end()
-	return reply
-}
-
-// rehearse evaluates a Mark's body, if it has one, and completes its ruling. It sets Last.Blocked if the mark must wait.
-func (s *Shard) rehearse(now cluster.Millis, step *wire.Step, ruling *txns.Ruling) (reply []byte) {
-	tags := step.Tags
-	if len(step.Body) > 0 {
-		s.rehearsal = true
-		reply = s.evaluate(now, true, step.Body, nil)
-		s.rehearsal = false
-		s.Last.Tx.Rollback(0)
-		tags = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tags, s.Last.Used.Tags))))
-	}
-	s.Last.Blocked = s.txns.UnmarkedLock(tags)
-	if s.Last.Blocked == nil {
-		ruling.Rehearsed(tags)
-		s.marks.Add(step.ID)
-	}
-	return reply
 }
 
 func clock() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // expireMarks frees the calls that wait behind a mark whose removal was lost.
 func (c *Cluster) expireMarks(id cluster.ShardID) {
-	var again []waiter
+	var again []router.Call
 	c.locks[id].Lock()
 	if c.shards[id].turns.Expire(clock()) {
 		again, c.blocked[id] = c.blocked[id], nil
 	}
 	c.locks[id].Unlock()
-	for _, w := range again {
-		c.resume(w)
+	for _, call := range again {
+		c.run(call)
 	}
 }
 
@@ -146,42 +98,23 @@ func (c *Cluster) step(id cluster.ShardID, now cluster.Millis, step *wire.Step, 
 		return s.turns.Reply(step)
 	}
 	ruling := s.txns.Rule(id, step)
-	if step.Kind == wire.Mark && ruling.Log != nil {
-		reply = s.rehearse(now, step, &ruling)
-		if s.Last.Blocked != nil {
-			return nil
-		}
-	} else if len(ruling.Evaluate) > 0 {
+	if len(ruling.Evaluate) > 0 {
 		reply = s.evaluate(now, true, ruling.Evaluate, txns.Owner(step.ID))
-		s.end()
 		switch holder := s.txns.Holder(s.Last.Blocked); {
-		case step.Kind.Locks() && s.txns.Bars(step, s.Last.Used.Tags):
-			ruling, reply, s.Last.Blocked = txns.Ruling{Outcome: wire.StepMarked}, nil, nil
 		case holder != nil && !txns.MayWait(step, riders, holder):
 			ruling, reply, s.Last.Blocked = txns.Ruling{Outcome: wire.StepConflict}, nil, nil
 		case holder != nil:
 			return nil
 		case step.Kind.Locks():
 			ruling.Evaluated(s.Last.Prepared)
-		case step.Kind == wire.Run:
-			ruling.Ran(reply)
 		}
 	}
 	if ruling.Log != nil {
-		if step.Kind == wire.Draw {
-			s.stamp++
-		}
 		s.txns = s.txns.Apply(ruling.Log, s.stamp)
 	}
 	txn := s.txns.Get(step.ID)
 	if txn != nil && ruling.Log != nil {
 		time.AfterFunc(txn.Patience, func() { c.settle(id, txn) })
-	}
-	if !txn.Marked() {
-		s.marks.Remove(step.ID)
-	}
-	if reply == nil && step.Kind.OfMark() {
-		reply = s.txns.Recorded(step.ID)
 	}
 	if !txn.Prepared() {
 		s.turns.Leave(step.ID)
@@ -189,7 +122,7 @@ func (c *Cluster) step(id cluster.ShardID, now cluster.Millis, step *wire.Step, 
 	if ruling.Answer != nil && (step.Kind != wire.Commit || step.Birth != 0) { // only an errand's commit has a birth
 		c.send(wire.Errand{To: ruling.AnswerTo, Step: ruling.Answer.Append(nil)})
 	}
-	return s.txns.Reply(step, ruling.Outcome, riders, now, reply)
+	return s.txns.Reply(ruling.Outcome, riders, now, reply)
 }
 
 // settle sends errands about a transaction until it has moved on.
