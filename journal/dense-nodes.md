@@ -58,7 +58,15 @@ The model again: 40 machines of about 24 GB lose four pools with 30 s of notice,
 | 800 | 4 of 200 | 57 |
 | 3,200 | 11 of 50 | 0 |
 
-So larger shards only lose in triage, and shards stay at 48 to 96 MB: about 3,000 replicas for 200 GB. [What each replica costs](many-replicas.md) is the other side.
+Against that stands [what each replica costs](many-replicas.md). These are the writes of `lifetimes.py`, which is the worst case, one run each on four cores that were shared with other work. All ran at 3,800 to 5,700 a second.
+
+| Replicas a node | 500 | 1,000 | 4,000 | 20,000 |
+|---|--:|--:|--:|--:|
+| Shards of a 200 GB node, MB | 400 | 200 | 50 | 10 |
+| The five nodes' CPU for a write, µs | 204 | 244 | 384 | 580 |
+
+So shards of 200 MB would save about a third of that CPU, and lose more in triage. A rescue outranks the CPU, so shards stay at 48 to 96 MB: about 3,000 replicas for 200 GB.
+A fleet that is short of processors can set `--split-mb 384`.
 
 ## A wave on dense nodes
 

@@ -49,6 +49,8 @@ On starved nodes the scans that go by the clock did show. These were shares of a
 | 1% | Each periodic report made three scans | It uses the running sums |
 | Not seen | A scan whenever the largest replica shrank, `boundBacklog`, and one of a checkpoint's | Part of the rounds of upkeep, or of trimming |
 
+The ratio of rates was not measured again, for want of idle cores. On starved ones a write took [2.8 times the CPU](dense-nodes.md#the-size-of-shards) at 20,000 replicas as at 500, so **80% is still far off.**
+
 **These still visit every replica in one step.**
 
 | When | What |
