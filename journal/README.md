@@ -98,7 +98,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Short pipelines run in rounds, with no lock](rounds.md)
 - [A transaction's hot key goes last](hot-key-goes-last.md)
 - [Bitmaps, HyperLogLogs and SORT](bitmaps-counts-and-sort.md)
-- [Long pipelines by marks in the log](marks.md)
+- [Long pipelines by marks in the log, which were not kept](marks.md)
 
 ## Storage
 

@@ -56,4 +56,4 @@ Both runs had bursts under several designs, with stalls of 2.8 s and up to 0.07%
 ## What stands in the way
 
 The floor's round trip is 4.5 ms here, so a hop is a little over 2. A write and a carried read each take four hops, where the floor takes two, and a pipeline takes about three such rounds. With its syncs and ticks that makes the 37 ms.
-So the median can only fall further by fewer rounds, which [order forbids](marks.md), or by fewer hops, which cost packets.
+So the median can only fall further by fewer rounds, for which [we found no way that keeps order](marks.md), or by fewer hops, which cost packets.

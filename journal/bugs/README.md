@@ -518,3 +518,4 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](zero-with-a-tail.md)
 - [After a zone's loss, prompt replacements all missed one cell](zone-replaced-in-wrong-cells.md)
 - [One notice put three voters in a zone, and the shard was called healthy](zones-across-cells.md)
+- [The tests' S3 server spun on its own locks](test-s3-server-spins.md)
