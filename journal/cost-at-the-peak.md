@@ -108,9 +108,24 @@ A shard under load already waits for its last entry before it proposes another, 
 
 What is left is two hand-offs for each write. One worker could evaluate the whole queue, each write on top of the last. That changes how conflicts are found, and was not built.
 
+## The comparison
+
+The aim was 80% more than 0.9's 115,000 to 142,000 with one request a connection, at 58 µs. **It is missed:** the median is 170,000 at 79 µs, and the best round 194,000 at 69. 0.9 did not run in turn with it.
+Thousands a second in each round of `bench/compare --quick`, at `d16dcd3e`. That commit had [marks](marks.md), which one gateway does not use. The host stole 1.8, 0 and 0.1%.
+
+| | One request a connection | Ordered pipelines (their depth) | All writes |
+|---|---|---|---|
+| spotkv, 44 shards | 146, 194, 170 | 33 (24), 131 (96), 111 (96) | 34, 55, 71 |
+| spotkv, 256 shards | 88, 152, 141 | 20, 29, 26 (all 4) | 17, 45, 23 |
+| etcd | 62, 74, 60 | The same | 23, 38, 34 |
+| Valkey | 265, 239, 248 | 557, 462, 456 | 212, 197, 198 |
+
+The search doubles the depth, and stops after two that are no better. On 256 shards it stopped at 4 in every round, so depths of 8 and 16 were slower than 4 or over the p99 limit. I did not keep those samples.
+[Earlier runs](one-executor.md#speed) had 50,000 at a depth of 64, and 112,000 at 192, without that limit. So that figure probably shows a dip where rounds give way to trains, and not the peak.
+
 ## What stands in the way
 
-At 196,000 a second on 12 shards, the servers use 14 of their 16 cores, so only a lower cost raises the peak. The profile is flat.
+At 196,000 a second on 12 shards, the servers use 14 of their 16 cores, so only a lower cost raises the peak. The profile is flat. These figures are rounded sums of one.
 
 | µs an operation | Nodes | Gateway |
 |---|--:|--:|
