@@ -5,3 +5,5 @@ The totals must hold at 1,000 moments, and not 100, so the load goes on until 1,
 No fault, limit or assertion was taken away.
 
 The cut-over's author, a model, has read the line of `lifted_fence_returns_at_a_restart` that refuses `CLIENT TRACKING`. It is as strict: it only brings back the long stop in which the failover falls.
+
+**Second reading,** by a model that wrote neither: stricter. Every earlier step and assertion stays, and the count of moments is waited for, not timed.
