@@ -3,6 +3,8 @@
 A model that wrote none of these parts read each for a likely break, and tried that on real processes. The machine's load was 50 to 145 on 32 cores, so nothing here judges latency.
 [The audit's page](../test/audit/README.md#checked-by-scripts) lists the checks that stayed.
 
+[Marks](marks.md) were mended after each of these findings, and then not kept. The checks that they failed stay, since any later design must pass them.
+
 ## What broke
 
 | Part | Finding | How it was found |

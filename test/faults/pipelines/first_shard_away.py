@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Deep pipelines and single commands share keys, none of which is in shard 0, which orders such pipelines. Three of its voters are then frozen.
+"""Deep pipelines and single commands share keys, none of which is in shard 0, where a central order of pipelines would lie. Three of its voters are then frozen.
 
 Right: a shard needs only its own majority (docs/guarantees.md). So from 5 s after that no command fails or takes 2 s.
 The control freezes another shard's voters, and leaves that shard's keys out.

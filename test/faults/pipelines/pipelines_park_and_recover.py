@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Deep pipelines add to a few counters through gateways that keep being killed. Meanwhile all pools but two get notice,
-or most of the voters of shard 0, which orders such pipelines, are lost and it is recovered.
+or most of the voters of shard 0 are lost and it is recovered.
 
 Right: every counter can be read while the shards are parked, and written once machines have come or `recover` has run.
 """
