@@ -29,6 +29,18 @@ func TestPollsPassOverAVoterWhoseAnswersLag(t *testing.T) {
 	}
 }
 
+func TestAVoterThatOnlyLagsComesBeforeASlowOne(t *testing.T) {
+	w := newWorld(t, 1)
+	voters := w.router.votersByPreference(0, nil)
+	slow, lagging := voters[1], voters[2]
+	slow.Slow = true
+	lagging.lateness.Observe(20*ms, w.router.now.Mono)
+	voters = w.router.votersByPreference(0, nil)
+	if voters[3] != lagging || voters[4] != slow {
+		t.Errorf("the last two are %d and %d, want %d and %d", voters[3].ID, voters[4].ID, lagging.ID, slow.ID)
+	}
+}
+
 func TestAVoterThatIsTardyForTheRollIsNotUrged(t *testing.T) {
 	w := newWorldWithRolls(t)
 	w.dead[1], w.dead[5] = true, true
