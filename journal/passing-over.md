@@ -69,6 +69,10 @@ Only the machine's own word reaches all gateways in time.
 
 Passing over did take the judge's evidence away. A machine with late packets got so few frames that its verdict took 2 s, where it had taken 1.4. It now pings two neighbours while its few round trips stand out.
 
+Two seeds of `starved-boxes` then missed their limits narrowly, as other work changed the timing.
+Polls had ranked a sound voter in a long queue level with a starved one, and now ask it first. And gateways gave a slow machine 600 ms before their verdict of death, where nodes give it a second. Now both do, which took seed 2 from 41 false verdicts to 23.
+**Seed 6 still has little margin:** its onset takes three seconds where the check allows two, after false verdicts on machines that have yet to call themselves slow.
+
 ## The churn of leaders
 
 The logs of a real cell of 130 nodes had 89 verdicts of slowness in 90 s, all on 7 of its 16 boxes. So they were true. Each hands about 100 leads away, and the planner hands them back from 10 s later, which doubles with every relapse.

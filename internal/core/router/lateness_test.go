@@ -41,6 +41,22 @@ func TestAVoterThatOnlyLagsComesBeforeASlowOne(t *testing.T) {
 	}
 }
 
+func TestASlowMachineMayBeQuietForLonger(t *testing.T) {
+	w := newWorldWithRolls(t)
+	leader := w.router.fleet.byID[1]
+	w.machines[0].Slow, leader.Slow = true, true
+	w.dead[1] = true
+	w.call(true)
+	w.run(800 * ms)
+	if leader.silent {
+		t.Error("it was taken for dead within a second")
+	}
+	w.run(time.Second)
+	if !leader.silent {
+		t.Error("it is never taken for dead")
+	}
+}
+
 func TestAVoterThatIsTardyForTheRollIsNotUrged(t *testing.T) {
 	w := newWorldWithRolls(t)
 	w.dead[1], w.dead[5] = true, true
