@@ -71,6 +71,7 @@ Passing over did take the judge's evidence away. A machine with late packets got
 
 Two seeds of `starved-boxes` then missed their limits narrowly, as other work changed the timing.
 Polls had ranked a sound voter in a long queue level with a starved one, and now ask it first. And gateways gave a slow machine 600 ms before their verdict of death, where nodes give it a second. Now both do, which took seed 2 from 41 false verdicts to 23.
+As first written that also put off the pings of a slow machine, which go by the same timeout, and one call of `TestLeadersLeaveStarvedMachinesHoweverMany` then took 30.7 ms against its limit of 30. Now only the verdict waits. That call was not traced, and the test is as it was.
 **Seed 6 still has little margin:** its onset takes three seconds where the check allows two, after false verdicts on machines that have yet to call themselves slow.
 
 ## The churn of leaders
