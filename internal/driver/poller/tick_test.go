@@ -89,10 +89,10 @@ func TestAProcessTicksOnlyWhileItIsShort(t *testing.T) {
 
 func TestOnlyANodesTickFollowsItsWaits(t *testing.T) {
 	tickAt := func(processor time.Duration, node bool) time.Duration {
-		return newListener(node, WhenShort).pass(12*time.Second, weather{gap: 500 * us, processor: processor})
+		return newListener(node, WhenShort).pass(8*time.Second, weather{gap: 500 * us, processor: processor})
 	}
 	busy, jammed, gateway := tickAt(1600*us, true), tickAt(40_000*us, true), tickAt(40_000*us, false)
-	if busy <= shortestTick || busy > 1200*us || jammed != longestTick || gateway != shortestTick {
+	if busy <= shortestTick || busy > tickWaits*800*us || jammed != longestTick || gateway != shortestTick {
 		t.Errorf("a node's tick is %v when busy and %v when jammed, and a gateway's %v", busy, jammed, gateway)
 	}
 }
