@@ -8,6 +8,8 @@ One machine cannot say, since all its processes are slow at the same moment.
 
 **A second question:** the median is 15 times the floor's, while the floor shows that the network has no queue. How much of that is the ticks, and what do shorter ones cost? Only real tunnels and disks can price a packet and a sync.
 
+**A third question:** on one busy box the short ticks had a worse tail. Can the wait for a processor keep its weight of six, with the network's at 1.5, and the cell keep its gain?
+
 ## The builds
 
 `cell-short.yaml` by [the recipe](full-fleet.md#the-recipe): 125 nodes and 256 gateways at 37,500 a second, with short pipelines, and a quarter of the spot nodes gone with notice. One run each on the same 16 boxes of 8 cores, three minutes apart. Times are of writes, in ms.
@@ -23,7 +25,7 @@ The last row ran first, on cold boxes, and its floor's worst ten seconds were al
 ## The ticks
 
 Hosts change from minute to minute, so separate runs cannot tell designs apart. Instead every process changed its design each ten seconds, by the wall clock, in one calm run of 250 s. [The patch](a-cell-in-turn.patch) does that.
-Each design had four or five turns. The figures are medians over its seconds, less the first three of each turn, for all requests. A tick is given in *waits*: the time that a datagram queues in the network and then for a processor.
+Each design had four to seven turns. The figures are medians over its seconds, less the first three of each turn, for all requests. A tick is given in *waits*: the time that a datagram queues in the network and then for a processor.
 
 | First run, 15% stolen | Median, ms | p99 | p99 of each turn | Frames a second | Cores |
 |---|--:|--:|---|--:|--:|
@@ -43,13 +45,32 @@ Each design had four or five turns. The figures are medians over its seconds, le
 | 0.75 waits, and waking for a sync | 37 | 107 | 137, 105, 98, 94 | 227,000 | 40.3 |
 | Always 1 ms, and waking for a sync | 37 | 92 | 225, 106, 60, 91 | 229,000 | 40.8 |
 
-**Chosen: 1.5 waits.** It takes 20 to 40% off both the median and the p99, for 15 to 20% more frames and 10% more CPU. Nothing shorter gains more, and waking for a sync adds nothing to it, so that second mechanism was left out.
-Ticks begin at the same wait as before, so quiet hosts pay nothing. A jam now takes about nine seconds to bring the longest tick, where it took three.
-Both runs had bursts under several designs, with stalls of 2.8 s and up to 0.07% refused. The first had 7 errors, and no floor, through a slip in its script. Neither had a wrong answer.
+So 1.5 waits take 20 to 40% off both the median and the p99, for 15 to 20% more frames and 10% more CPU. Nothing shorter gains more, and waking for a sync adds nothing to it, so that second mechanism was left out.
+
+**But that was worse where processors are what is short.** These ran on one machine, with the builds in turn, and each run on eight cores of its own. The host stole up to 9%.
+
+| Writes' worst 10 s p99, ms | 6 waits | 1.5 waits |
+|---|---|---|
+| `counted/cell-storm.yaml`, nine seeds: median (range) | 520 (128–623), one run with errors | 696 (49–942), one run with errors |
+| `uneven-busy`, three seeds | 459, 532, 162 | 385, **1,442 with errors**, 125 |
+
+A tick saves a starved process much, and the network little. So the two waits got weights of their own.
+
+| Third run, other boxes, 15% stolen: the network's weight; the processor's | Median, ms | p99 | p99 of each turn | Frames a second | Cores |
+|---|--:|--:|---|--:|--:|
+| 6; 6, as it was | 64 | 182 | 217, 158, 168, 188, 143, 188 | 184,000 | 37.0 |
+| 1.5; 1.5 | 44 | 142 | 150, 125, 145, 143, 101, 143 | 219,000 | 41.6 |
+| **1.5; 6** | **44** | **128** | 178, 168, 129, 115, 111, 103 | 214,000 | 40.2 |
+| 0; 6 | 45 | 145 | 238, 150, 119, 160, 139, 190, 81 | 229,000 | 42.2 |
+
+**Chosen: 1.5 and 6.** It keeps the cell's gain of three tenths, for 9% more CPU. On one box, whose network has next to no queue, it is the old rule, and ticks begin at the same wait as before.
+
+All three runs had bursts, with stalls of about 3 s and up to 0.07% refused, and they had 7, 0 and 11 errors. In the third, all of those came in the first second of traffic. None had a wrong answer. The first has no floor, through a slip in its script.
 
 ## What I guessed wrong
 
 - **That six waits were about what an unlucky request meets anyway.** That is true of one hop. A pipeline makes a dozen, and its luck evens out, while the ticks add up.
+- **That one weight would do for both waits.** I landed that before I had timed it on a starved box.
 - **That carried polls were the largest gap,** since they take four hops for two. Without them there were half as many frames again, and the tail was worse.
 - **That the ticks were most of the median.** With ticks of 1 ms it is still 37 ms, against the floor's 5.
 

@@ -14,3 +14,13 @@ A model that wrote none of the product read these changes.
 | `lifted_fence_returns_at_a_restart` | Its source refuses `CLIENT TRACKING`, so the cut-over stops writes for long enough to fail over meanwhile | Its assertions are unchanged. The reader made this change, at the proposal of the cut-over's author |
 | The audit's `TestShortPipelines` | Its body is shared with `TestDeepPipelines` | The reader's own. Its rooms, faults, draws and limits are unchanged |
 | `history_check.py` | A `DBSIZE` that is too high by no more than the expired keys is listed as a limit, and fails nothing | The reader's own, and **weaker,** as the promise is: the count may now include expired keys, as in Redis. The lower bound, and the bound for deleted keys, stay. No run has yet shown such a count |
+
+## A third reader's verdicts
+
+These are by a model that wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| `TestShortPipelines`, which now shares its body | As strict. Its rooms, faults and rounds are the same |
+| The simulation's wait for pipelines at a run's end | As strict for every pipeline that it had before. Only the new deep ones get longer, at the same two holds for each call |
+| `history_check.py` | Weaker, as said above, and by no more than the expired keys |

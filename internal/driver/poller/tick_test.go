@@ -97,6 +97,14 @@ func TestOnlyANodesTickFollowsItsWaits(t *testing.T) {
 	}
 }
 
+func TestTheNetworksQueuesMakeShorterTicks(t *testing.T) {
+	network := newListener(true, WhenShort).pass(8*time.Second, weather{gap: 500 * us, network: 3200 * us})
+	processor := newListener(true, WhenShort).pass(8*time.Second, weather{gap: 500 * us, processor: 3200 * us})
+	if network <= shortestTick || network > processor/3 {
+		t.Errorf("equal waits make a tick of %v in the network, and of %v for a processor", network, processor)
+	}
+}
+
 func TestADelayThatNeverEndsIsForgotten(t *testing.T) {
 	var path Path
 	var delay time.Duration
