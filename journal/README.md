@@ -49,6 +49,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Anchors](anchors.md)
 - [Standbys without the planner, and leaders that even out](stand-ins.md)
 - [Why the full fleet healed late](a-starved-planner.md)
+- [Healing dense nodes](dense-nodes.md)
 
 ## Failure and overload
 

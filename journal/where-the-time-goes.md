@@ -110,3 +110,17 @@ The machines mostly wait, so what must change is how they coordinate. In order o
 The medians flatter the new code, since the first version met more stolen time. On a truly quiet host it is still twice as quick in the calm: it keeps no order, so its pipelines are one round.
 Every uneven run of the new code had over 3% stolen on top of its weather, which by the yardstick's own rule should be discarded. [Earlier runs](second-tries.md) on a quieter host had 48 to 121 ms.
 Why two runs of the first version were not safe is unknown, since their output was not kept.
+
+## After the shorter ticks
+
+The full fleet has not run again. [One cell](a-cell-in-turn.md) now has a median of 44 ms and a p99 of 128 in a typical second, against the floor's 5 and 37. That is nine and three and a half times the limit.
+Before the ticks changed, its spot nodes were computing for 18% of the time and in the run queue for 17%, and its boxes were 41% idle. So it still mostly waits, and the entry says for what.
+
+`bench/mainjob` played `quiet-notice` again at `0b400b38`, in turn with the first version. These are the writes' worst p99 in ms, and in brackets the seconds for which the machine's 32 processors waited for their host.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| The first version | 48 (271) | 32 (207) | 34 (61) |
+| Now | **233** (212) | 14.3 (24) | 12.7 (19) |
+
+The first version met more stolen time in two rounds. In the one where both met much, the new code was five times worse, which was not traced.
