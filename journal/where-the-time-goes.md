@@ -124,3 +124,15 @@ Before the ticks changed, its spot nodes were computing for 18% of the time and 
 | Now | **233** (212) | 14.3 (24) | 12.7 (19) |
 
 The first version met more stolen time in two rounds. In the one where both met much, the new code was five times worse, which was not traced.
+
+These two comparisons, of `4986fd68`, had quiet hosts. They give the writes' worst p99 in ms for seeds 1 to 3, with the builds in turn and no error.
+
+| Row | Against | It | Now |
+|---|---|---|---|
+| `quiet-notice` | Release 0.9 | 10.9, 9.6, 9.6 | 8.2, 7.4, 7.8 |
+| `uneven-calm` | `a9230217` | 54, 76, 98 | 56, 48, 44 |
+| `uneven-notice` | `a9230217` | 86, 66, 81 | 61, 43, 47 |
+| `uneven-silent` | `a9230217` | 96, 96, 95 | 98, 158, 57 |
+| `uneven-busy` | `a9230217` | 252, 184, 221 | 369, 266, 141 |
+
+So the calm and the notice have gained about two fifths, most likely by [passing over](passing-over.md), though its own runs showed no gain in the tail. **The silent losses have gained nothing, and two of the three busy runs are worse.** In the third round the older build met 1% of stolen time, and the newer none.
