@@ -17,8 +17,8 @@ type Boxes struct {
 	// Addrs has every box's address, in the same order on all. This one is Addrs[Index].
 	Addrs []netip.Addr
 	Index int
-	// Roster is every machine that any box will ever start, dealt round the boxes
-	// in order. The first Founders of its nodes are there from the start.
+	// Roster is every machine that any box will ever start.
+	// The first Founders of its nodes are there from the start.
 	Roster   []Spec
 	Founders int
 	// SecretFile has the secret that all boxes share.
@@ -34,17 +34,19 @@ func (b Boxes) Several() bool { return len(b.Addrs) > 1 }
 // Local returns the ids of the roster's machines that fall to this box.
 func (b Boxes) Local() map[string]bool {
 	local := map[string]bool{}
-	for i := b.Index; i < len(b.Roster); i += b.Count() {
-		local[b.Roster[i].ID] = true
+	for _, spec := range b.Roster {
+		if spec.Box == b.Index {
+			local[spec.ID] = true
+		}
 	}
 	return local
 }
 
 // WithGateways returns the boxes that have a gateway, in order.
 func (b Boxes) WithGateways() (boxes []int) {
-	for i, spec := range b.Roster {
+	for _, spec := range b.Roster {
 		if spec.Role == Gateway {
-			boxes = append(boxes, i%b.Count())
+			boxes = append(boxes, spec.Box)
 		}
 	}
 	slices.Sort(boxes)
@@ -52,7 +54,8 @@ func (b Boxes) WithGateways() (boxes []int) {
 }
 
 func (b Boxes) hostAt(index int) network.Host {
-	return network.Host{Zone: slices.Index(Zones, b.Roster[index].Zone), Index: index}
+	spec := b.Roster[index]
+	return network.Host{Zone: slices.Index(Zones, spec.Zone), Index: index, Box: spec.Box}
 }
 
 func (b Boxes) host(id string) (network.Host, error) {

@@ -61,6 +61,8 @@ type Spec struct {
 	OutMbit float64 `json:"out_mbit,omitempty"`
 	// CapacityMB is how much the node is told it may hold. Zero is unlimited.
 	CapacityMB int `json:"capacity_mb,omitempty"`
+	// Box is the box that runs it.
+	Box int `json:"box,omitempty"`
 }
 
 // LinkMbit returns the figure that an operator would give the node.

@@ -67,13 +67,15 @@ type timetable struct {
 	units  []*unit
 	spots  int
 	steps  []Step
+	// gatewaysApart counts the units that are on the gateways' own boxes.
+	gatewaysApart int
 }
 
 // Plan makes the choices that a seed decides.
 func (s *Scenario) Plan(seed uint64) (*Plan, error) {
 	t := &timetable{Scenario: s, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, spec := range provider.SteadyMachines(s.Fleet.OnDemand, s.gatewayCount()) {
-		t.units = append(t.units, &unit{Spec: s.equip(spec)})
+		t.newUnit(spec, 0)
 	}
 	for _, pool := range s.Fleet.Pools {
 		for range pool.Nodes {
@@ -196,9 +198,24 @@ func (t *timetable) newSpot(poolName string, arrives time.Duration) *unit {
 	pool := t.Fleet.Pools[slices.IndexFunc(t.Fleet.Pools, func(p Pool) bool { return p.Name == poolName })]
 	t.spots++
 	spec := provider.Spec{ID: provider.MachineID(provider.Spot, t.spots), Role: provider.Spot, Pool: pool.Name, Zone: pool.Zone, Family: pool.Family}
+	return t.newUnit(spec, arrives)
+}
+
+func (t *timetable) newUnit(spec provider.Spec, arrives time.Duration) *unit {
 	u := &unit{Spec: t.equip(spec), arrives: arrives}
+	u.Box = t.nextBox(spec.Role)
 	t.units = append(t.units, u)
 	return u
+}
+
+// nextBox deals machines round the boxes. If the gateways have boxes of their own, those are the last.
+func (t *timetable) nextBox(role provider.Role) int {
+	own := t.Fleet.GatewayBoxes
+	if own > 0 && role == provider.Gateway {
+		t.gatewaysApart++
+		return t.boxes - 1 - (t.gatewaysApart-1)%own
+	}
+	return (len(t.units) - t.gatewaysApart) % (t.boxes - own)
 }
 
 func (t *timetable) arrive(pool string, at time.Duration) {
@@ -250,10 +267,10 @@ func (t *timetable) choose(e Event, before []*unit) []*unit {
 func (t *timetable) onBoxesOf(some []*unit, at time.Duration) (all []*unit) {
 	boxes := map[int]bool{}
 	for _, u := range some {
-		boxes[slices.Index(t.units, u)%t.boxes] = true
+		boxes[u.Box] = true
 	}
-	for i, u := range t.units {
-		if boxes[i%t.boxes] && !u.taken && u.arrives <= at {
+	for _, u := range t.units {
+		if boxes[u.Box] && !u.taken && u.arrives <= at {
 			all = append(all, u)
 		}
 	}

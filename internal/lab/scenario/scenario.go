@@ -53,9 +53,11 @@ type Fleet struct {
 	// number for all boxes together, so that the fleet's connections grow only as it does.
 	Gateways      int `yaml:"gateways"`
 	GatewaysInAll int `yaml:"gateways_in_all"`
-	Cells         int `yaml:"cells"`
-	MemoryMB      int `yaml:"memory_mb"`
-	CPUs          int `yaml:"cpus"`
+	// GatewayBoxes, if set, is how many boxes run the gateways and their traffic, and no node.
+	GatewayBoxes int `yaml:"gateway_boxes"`
+	Cells        int `yaml:"cells"`
+	MemoryMB     int `yaml:"memory_mb"`
+	CPUs         int `yaml:"cpus"`
 	// Cores, if set, is how many of a box's processors all its nodes share.
 	Cores int `yaml:"cores"`
 	// GatewayCores is the same for its gateways. They get other processors if there are enough.
@@ -189,7 +191,12 @@ func (s *Scenario) Standbys() bool {
 	return !s.Fleet.NoStandbys && len(s.Fleet.Pools) > cluster.ReplicationFactor
 }
 
-func (s *Scenario) gatewayCount() int { return cmp.Or(s.Fleet.GatewaysInAll, s.Fleet.Gateways*s.boxes) }
+func (s *Scenario) gatewayCount() int {
+	return cmp.Or(s.Fleet.GatewaysInAll, s.Fleet.Gateways*s.gatewayBoxes())
+}
+
+// gatewayBoxes is how many boxes may have a gateway.
+func (s *Scenario) gatewayBoxes() int { return cmp.Or(s.Fleet.GatewayBoxes, s.boxes) }
 
 // DataBytes returns the size of the data, counted once.
 func (s *Scenario) DataBytes() int64 {

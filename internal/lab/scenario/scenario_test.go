@@ -294,3 +294,27 @@ func TestRateChangesAndWholeBoxes(t *testing.T) {
 		t.Errorf("%v froze, but the box has %v", got, box)
 	}
 }
+
+func TestGatewaysCanHaveBoxesOfTheirOwn(t *testing.T) {
+	cell, err := filepath.Abs(shipped + "/cell-short.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := write(t, t.TempDir(), "x.yaml", "extends: ["+cell+"]\nfleet: {gateway_boxes: 2, gateways: 3}\n")
+	s, err := Load(path, Overrides{Boxes: 7})
+	var nodes, gateways [7]int
+	for _, m := range planOf(t, s, err, 1).Machines {
+		if m.Role == provider.Gateway {
+			gateways[m.Box]++
+		} else {
+			nodes[m.Box]++
+		}
+	}
+	if nodes != [7]int{26, 26, 26, 26, 26} || gateways != [7]int{5: 3, 6: 3} {
+		t.Errorf("the boxes have %v nodes and %v gateways", nodes, gateways)
+	}
+	_, err = Load(path, Overrides{Boxes: 2})
+	if err == nil || !strings.Contains(err.Error(), "must leave a box for the nodes") {
+		t.Errorf("with no box for the nodes: %v", err)
+	}
+}

@@ -144,7 +144,8 @@ func (c *checker) fleet() {
 	c.require(f.Nodes() <= maxNodes, "fleet.pools", "a fleet has at most %d nodes", maxNodes)
 	c.require(f.OnDemand >= provider.OnDemandMachines && f.OnDemand <= maxNodes, "fleet.on_demand", "on_demand must be from %d to %d", provider.OnDemandMachines, maxNodes)
 	c.require(f.Gateways > 0 && f.Gateways <= maxGateways, "fleet.gateways", "gateways must be from 1 to %d", maxGateways)
-	c.require(f.GatewaysInAll <= maxGateways*c.boxes, "fleet.gateways_in_all", "a box has at most %d gateways", maxGateways)
+	c.require(f.GatewayBoxes >= 0 && f.GatewayBoxes < c.boxes, "fleet.gateway_boxes", "gateway_boxes must leave a box for the nodes, and --boxes names %d", c.boxes)
+	c.require(f.GatewaysInAll <= maxGateways*c.gatewayBoxes(), "fleet.gateways_in_all", "a box has at most %d gateways", maxGateways)
 	c.require(f.Cells > 0 && f.Cells <= max(1, f.Nodes()/cluster.ReplicationFactor), "fleet.cells", "there must be at least one cell, and %d nodes for each", cluster.ReplicationFactor)
 	c.require(c.Data.ReplicasPerNode > 0 && c.Data.ReplicasPerNode <= cluster.MaxShards && c.Shards() <= cluster.MaxShards,
 		"data.replicas_per_node", "replicas_per_node must give 1 to %d shards", cluster.MaxShards)

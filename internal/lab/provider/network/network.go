@@ -19,7 +19,7 @@ import (
 var ErrNoNamespaces = errors.New("this needs network namespaces, which are not allowed here")
 
 // Host is a machine's place on the network. Indexes are unique across zones.
-type Host struct{ Zone, Index int }
+type Host struct{ Zone, Index, Box int }
 
 // OverlayPort is the UDP port on which boxes exchange their hosts' packets.
 const OverlayPort = 7999
@@ -32,9 +32,6 @@ type Span struct {
 	// Hosts are all that any box will add.
 	Hosts []Host
 }
-
-// BoxOf returns the box that a host is on.
-func (s Span) BoxOf(h Host) int { return h.Index % len(s.Boxes) }
 
 // Counters are the bytes that a link has carried, and the packets that its host has sent.
 type Counters struct{ In, Out, Packets int64 }
@@ -79,7 +76,7 @@ type Network interface {
 type Loopback struct{ Span }
 
 // Addr returns the address of a host's box.
-func (l Loopback) Addr(h Host) netip.Addr { return l.Boxes[l.BoxOf(h)] }
+func (l Loopback) Addr(h Host) netip.Addr { return l.Boxes[h.Box] }
 
 // Add does nothing.
 func (Loopback) Add(Host) error { return nil }

@@ -66,7 +66,7 @@ func TestBlocksOverlapAndHaveDirection(t *testing.T) {
 	if n == nil {
 		return
 	}
-	a, b, c := Host{0, 0}, Host{0, 1}, Host{2, 2}
+	a, b, c := Host{Zone: 0, Index: 0}, Host{Zone: 0, Index: 1}, Host{Zone: 2, Index: 2}
 	sockets := map[Host]*net.UDPConn{}
 	for _, h := range []Host{a, b, c} {
 		sockets[h] = addListener(t, n, h)
@@ -103,10 +103,10 @@ func TestANewHostsFirstPacketArrives(t *testing.T) {
 	if n == nil {
 		return
 	}
-	old := Host{0, 0}
+	old := Host{Zone: 0, Index: 0}
 	from := addListener(t, n, old)
 	for i := 1; i <= 50; i++ {
-		h := Host{0, i}
+		h := Host{Zone: 0, Index: i}
 		to := addListener(t, n, h)
 		_, err := from.WriteToUDPAddrPort([]byte("x"), addrOf(n, h))
 		must(t, errors.Join(err, to.SetReadDeadline(time.Now().Add(10*time.Second))))
@@ -121,7 +121,7 @@ func TestCutAndRemovedHostsSendNoError(t *testing.T) {
 	if n == nil {
 		return
 	}
-	a, b := Host{0, 0}, Host{1, 1}
+	a, b := Host{Zone: 0, Index: 0}, Host{Zone: 1, Index: 1}
 	must(t, errors.Join(n.Add(a), n.Add(b)))
 	silent := func() bool {
 		err := n.Enter(a, func() error {
@@ -184,7 +184,7 @@ func TestLimitsHoldAndBytesAreCounted(t *testing.T) {
 		return
 	}
 	const rate, size = 4 << 20, 1 << 20
-	a, b, c := Host{0, 0}, Host{0, 1}, Host{1, 2}
+	a, b, c := Host{Zone: 0, Index: 0}, Host{Zone: 0, Index: 1}, Host{Zone: 1, Index: 2}
 	must(t, errors.Join(n.Add(a), n.Add(b), n.Add(c)))
 	atLeast := func(what string, senders ...Host) {
 		took := transfer(t, n, senders, c, size)
@@ -216,7 +216,7 @@ func TestImpairedPacketsAreLateOrLost(t *testing.T) {
 		return
 	}
 	const delay = 200 * time.Millisecond
-	a, b, c := Host{0, 0}, Host{0, 1}, Host{1, 2}
+	a, b, c := Host{Zone: 0, Index: 0}, Host{Zone: 0, Index: 1}, Host{Zone: 1, Index: 2}
 	sockets := map[Host]*net.UDPConn{}
 	for _, h := range []Host{a, b, c} {
 		sockets[h] = addListener(t, n, h)

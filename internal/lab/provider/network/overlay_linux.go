@@ -88,8 +88,8 @@ func (o *overlay) join(n *routed, router *namespace, zone int) error {
 		}
 	}
 	for _, h := range o.Hosts {
-		if box := o.BoxOf(h); h.Zone == zone && box != o.Box {
-			if err := route(n.Addr(h), box); err != nil {
+		if h.Zone == zone && h.Box != o.Box {
+			if err := route(n.Addr(h), h.Box); err != nil {
 				return fmt.Errorf("add the way to host %d: %w", h.Index, err)
 			}
 		}

@@ -214,7 +214,7 @@ func (n *routed) Block(from, to []Host) (func() error, error) {
 	}
 	for zone, router := range n.routers {
 		// A packet from another box meets only its receiver's router here.
-		receives := n.spread() && slices.ContainsFunc(to, func(h Host) bool { return h.Zone == zone && n.span.BoxOf(h) == n.span.Box })
+		receives := n.spread() && slices.ContainsFunc(to, func(h Host) bool { return h.Zone == zone && h.Box == n.span.Box })
 		senders := slices.DeleteFunc(n.prefixes(from), func(p netip.Prefix) bool { return !receives && !p.Overlaps(zonePrefix(zone)) })
 		if len(senders) == 0 {
 			continue
