@@ -18,7 +18,7 @@ const preface = `# Commands
 
 <!-- Generated from internal/redis/command/table.go: go test ./internal/redis/command -update -->
 
-Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~.
+This page lists every command and limit. Arguments, replies and error texts follow Valkey 9. Any other command gets ~ERR unknown command~.
 [Clients](clients.md) lists what differs.
 
 A command, transaction or script may have keys of [any hash tags](modelling.md), and is atomic.
