@@ -10,7 +10,7 @@ import lib
 from following import Follower, Server
 from lib import *
 
-HERE, THERE = "10.77.0.1", "10.77.0.2"
+HERE, THERE = "10.9.0.1", "10.9.0.2"
 
 
 def story():
