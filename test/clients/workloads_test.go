@@ -108,7 +108,8 @@ func rateLimits(t *testing.T, addr string) func(int64) {
 }
 
 func scan(t *testing.T, addr string) func(int64) {
-	pipe := connect(t, addr).Pipeline()
+	// The keys are loaded while every other workload starts. By default the library would resend them after 3 s.
+	pipe := connect(t, addr).WithTimeout(patience).Pipeline()
 	var keys []string
 	for i := range 2000 {
 		keys = append(keys, fmt.Sprintf("scanned:%04d", i))
