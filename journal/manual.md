@@ -25,3 +25,27 @@ No flag, metric or path was wrong. The faults were in the examples, none of whic
 - The first cluster was restarted before its nodes had stopped, which takes five seconds.
 
 Those, and eleven sentences that it had to read twice, were rewritten.
+
+## A second rewrite, for a newcomer
+
+**The problem.** The cut above had gone too far. A model-made trial of release 0.9 found the steps right, but needed several readings for the holding of commands and for a cut-over.
+Links to bugs broke into sentences, old releases were named throughout, and the pages used the code's own words without explaining them. Short pages had been reached by packing three or four rules into a sentence.
+
+| Option | Why not, or why |
+|---|---|
+| Drop the rare rules | Each is a limit that somebody will meet, and many are what a fault check holds the product to |
+| Move them to a reference page | A reader who is in the middle of a cut-over or a recovery would need two pages |
+| Explain every rule in prose | It would about double the pages |
+| **Give each rule its own sentence, step or row** | Most of the density was procedures and case lists written as paragraphs. As steps and tables they take 2 to 23% more words a page, and the usual case comes first |
+
+- Each page starts with what it is for, and has at most one note on known issues. The note names the kind of bug and links to a section, so a fixed bug seldom changes a page.
+- Every heading was kept, since messages, checks and other pages name them. Long sections got subheadings.
+- The manual uses the field's word: quorum read, merged transaction, topic log, synchronous. `architecture.md` gives the code's name in parentheses, since its reader goes on to the code.
+  *Hold*, *patient*, *tick*, *shipper* and *base* stayed, since flags, metrics and messages have them. They are in the glossary.
+- What holds only while release 0.9 still runs went to the changelog.
+
+The trial's corrections went in: the data models and commands that are missing, that `CLIENT TRACKING ON OPTIN` caches nothing, that restoring deleted carts also brings back those that were checked out, and the package's name.
+The cost of keyspace events is now the trial's figure, about two more writes. It was not measured again.
+
+The tutorial and the examples of modelling, streams, backups, exports and a live move out were run on real processes. Every flag, metric and source file that a page names was looked up in `--help` or the code.
+Most rules were only reworded, and not tested again. The risk of this kind of rewrite is a reworded rule that says a little more than the old one: one such sentence about late writes was caught on a second reading.
