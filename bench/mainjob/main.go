@@ -31,6 +31,7 @@ type options struct {
 	UnevenCores  int      `default:"8" help:"The processors for a row on uneven hosts. Other rows take all."`
 	Disks        string   `default:"/dev/shm" type:"existingdir" help:"Where the nodes' disks go."`
 	Out          string   `placeholder:"DIR" help:"Keep the programs, reports and output here. What it already has is not built or played again."`
+	Plot         string   `placeholder:"FILE" help:"Draw the first row's p99 of writes, second by second, in this SVG file."`
 }
 
 func main() {
@@ -87,5 +88,8 @@ func (o *options) compare(ctx context.Context) (err error) {
 	}
 	fmt.Printf("\nUp to %d requests in a round trip, and %g%% of the writes in transactions across tags. Medians, with ranges:\n\n", o.Pipeline, 100*o.Transactions)
 	printTable(os.Stdout, rows, builds, runs)
+	if o.Plot != "" {
+		return errors.Join(failures, os.WriteFile(o.Plot, []byte(plot(rows[0], builds, runs)), 0o644))
+	}
 	return failures
 }

@@ -130,14 +130,16 @@ func spread(reports []*report.Report, f figure) string {
 	if len(values) == 0 {
 		return ""
 	}
-	slices.Sort(values)
-	last := len(values) - 1
-	median := number((values[last/2] + values[len(values)/2]) / 2)
-	least, most := number(values[0]), number(values[last])
+	middle, least, most := number(median(values)), number(slices.Min(values)), number(slices.Max(values))
 	if least == most {
-		return median
+		return middle
 	}
-	return fmt.Sprintf("%s (%s–%s)", median, least, most)
+	return fmt.Sprintf("%s (%s–%s)", middle, least, most)
+}
+
+func median(values []float64) float64 {
+	sorted := slices.Sorted(slices.Values(values))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
 }
 
 func number(value float64) string {
