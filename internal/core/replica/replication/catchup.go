@@ -92,7 +92,8 @@ func (l *Leader) keptFor(f *Follower, log *Extent) uint64 {
 // spoolsFor reports whether the log that a member needs may go to the disk.
 func (l *Leader) spoolsFor(m *cluster.Member) bool { return !m.Standby || !l.node.Cramped }
 
-// costsTooMuch reports whether a standby needs more log than a snapshot is worth, or than there was room for.
+// costsTooMuch reports whether a standby needs more log than the shard's keys are worth, or than there was room for.
+// The feed's unshipped changes do not count: they grow as fast as the log, which would then never outweigh them.
 func (l *Leader) costsTooMuch(standby *Follower, log *Extent) bool {
 	from := standby.Match
 	if standby.Move.Fetching() {
@@ -100,7 +101,8 @@ func (l *Leader) costsTooMuch(standby *Follower, log *Extent) bool {
 	} else if from == 0 || from >= log.Base {
 		return false
 	}
-	return int64(log.SpooledBytes) >= l.worthReplaying(log) || (l.node.Cramped && from < log.Prev && standby.Storing())
+	worth := max(log.KeyBytes, l.leastWorthReplaying())
+	return int64(log.SpooledBytes) >= worth || (l.node.Cramped && from < log.Prev && standby.Storing())
 }
 
 // outruns reports whether the shard is written faster than a voter takes the log. A voter
@@ -152,8 +154,10 @@ func (l *Leader) countCatchUp(f *Follower, m *cluster.Member, log *Extent) {
 
 // worthReplaying is the bytes of log beyond which a snapshot is the cheaper way to catch up.
 func (l *Leader) worthReplaying(log *Extent) int64 {
-	return max(log.ShardBytes, 4*int64(l.node.logMemory))
+	return max(log.ShardBytes, l.leastWorthReplaying())
 }
+
+func (l *Leader) leastWorthReplaying() int64 { return 4 * int64(l.node.logMemory) }
 
 // replaySlack is the most allowance that writers keep once a member is taking the log. With more
 // it would fall further behind before it began to gain. There is room for any write that waits.

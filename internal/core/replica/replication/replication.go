@@ -76,6 +76,8 @@ type Extent struct {
 	AppendedBytes int64
 	// ShardBytes is the size of the applied rows, and so of a snapshot.
 	ShardBytes int64
+	// KeyBytes is ShardBytes without the feed's unshipped changes.
+	KeyBytes int64
 }
 
 // Node is what all the leaders on one machine share.
