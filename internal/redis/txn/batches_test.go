@@ -32,6 +32,7 @@ func asGatewayAndClient(t *testing.T, test func(*world)) {
 				time.Sleep(time.Millisecond)
 				return false, nil
 			}
+			w.fixOrder(0)
 			test(w)
 			time.Sleep(time.Second)
 			w.checkTotals()

@@ -14,13 +14,12 @@ func TestACrowdedTrainWaitsForTheLastOnesClients(t *testing.T) {
 		const clients, each = 4, 10
 		w := newTimedWorld(t, 64)
 		w.delay()
+		w.fixOrder(0)
 		keys := w.keysApart(3 * fewReads)
 		var group sync.WaitGroup
 		var all []*Coordinator
 		for g := range 4 {
-			options := w.options
-			options.Session = uint64(2 + g)
-			other := &world{T: t, Coordinator: New(w.cluster, options)}
+			other := w.anotherGateway(2 + g)
 			all = append(all, other.Coordinator)
 			for client := range clients {
 				request := one(append([]string{"del", fmt.Sprint("{", keys[0], "}", client)}, keys...)...)
@@ -48,6 +47,7 @@ func TestCommitsRideWhereTrainsAreFrequent(t *testing.T) {
 		const trains, width = 400, 4
 		w := newTimedWorld(t, 32)
 		k, writes := w.keysApart(32), w.delay()
+		w.fixOrder(0)
 		for i := range trains {
 			w.value(one(append([]string{"del"}, k[i*width%len(k):][:width]...)...))
 		}

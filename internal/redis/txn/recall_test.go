@@ -127,6 +127,7 @@ func TestAQuietTrainTakesTwoRoundsAndItsEndsRide(t *testing.T) {
 		const trains = 50
 		w := newTimedWorld(t, 8)
 		k, writes, began := w.keysApart(4), w.delay(), time.Now()
+		w.fixOrder(0)
 		for range trains {
 			w.value(one("mset", k[0], "v", k[1], "v", k[2], "v", k[3], "v"))
 		}
@@ -137,28 +138,31 @@ func TestAQuietTrainTakesTwoRoundsAndItsEndsRide(t *testing.T) {
 	})
 }
 
+// A request gives way at most twice: before it has a ticket, and after it has left the longer of two queues.
+// The queues are even but at the start and at the end. In about one order of 75, one gateway gives way at both.
 func TestGatewaysThatWantTheSameKeysTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const gateways, each = 16, 20
-		w := newTimedWorld(t, 8)
-		k := w.keysApart(2)
-		w.delay()
-		var group sync.WaitGroup
-		for g := range gateways {
-			other, options := &world{T: t}, w.options
-			options.Session = uint64(2 + g)
-			other.Coordinator = New(w.cluster, options)
-			group.Go(func() {
-				for range each {
-					other.value(multi("incr "+k[g%2], "incr "+k[1-g%2]))
-				}
-				if counts := other.Counts(); counts.Conflicts > 2 || counts.Aborted > 0 {
-					t.Errorf("%+v", counts)
-				}
-			})
-		}
-		group.Wait()
-		w.want(one("incrby", k[0], "0"), strconv.Itoa(gateways*each))
-		w.atRest()
-	})
+	for seed := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			const gateways, each = 16, 20
+			w := newTimedWorld(t, 8)
+			k := w.keysApart(2)
+			w.delay()
+			w.fixOrder(seed)
+			var group sync.WaitGroup
+			for g := range gateways {
+				other := w.anotherGateway(2 + g)
+				group.Go(func() {
+					for range each {
+						other.value(multi("incr "+k[g%2], "incr "+k[1-g%2]))
+					}
+					if counts := other.Counts(); counts.Conflicts > 2 || counts.Aborted > 0 {
+						t.Errorf("seed %d: %+v", seed, counts)
+					}
+				})
+			}
+			group.Wait()
+			w.want(one("incrby", k[0], "0"), strconv.Itoa(gateways*each))
+			w.atRest()
+		})
+	}
 }

@@ -117,11 +117,10 @@ func TestLongPipelinesLeaveTrainsThatHaveJammed(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 			return false, nil
 		}
+		w.fixOrder(0)
 		var group sync.WaitGroup
 		for g := range gateways {
-			other, options := &world{T: t}, w.options
-			options.Session, options.WriteHold = uint64(2+g), 2500*time.Millisecond
-			other.Coordinator = New(w.cluster, options)
+			other := w.anotherGateway(2 + g)
 			group.Go(func() {
 				for range each {
 					for _, result := range other.pipeline(slices.Repeat(shaped("ww", k), mostRounds)...) {

@@ -31,6 +31,8 @@ type world struct {
 	calls, moved atomic.Int64
 	// fault, if it is set and returns an error, fails a call. With lands, the call takes effect all the same.
 	fault func(call router.Call, step *wire.Step) (lands bool, err error)
+	// order is set by fixOrder.
+	order *fixedOrder
 }
 
 func newWorld(t *testing.T, shards int) *world { return worldOf(t, commandtest.NewCluster(shards)) }
@@ -72,6 +74,7 @@ func multi(commands ...string) Request {
 func (w *world) pipeline(requests ...Request) (results []Result) {
 	s, done := w.NewStream(), make(chan []Result)
 	for len(results) < len(requests) {
+		w.order.await("request", w.options.Session, requests[len(results)].Commands)
 		s.Run(requests[len(results):], func(some []Result) { done <- some })
 		results = append(results, <-done...)
 	}
