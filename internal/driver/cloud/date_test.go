@@ -16,10 +16,13 @@ func TestANoticeCountsFromTheCloudsOwnClock(t *testing.T) {
 	for name, provider := range map[string]func(string) Provider{"aws": AWS, "azure": Azure} {
 		for _, ahead := range []time.Duration{0, time.Hour, -time.Minute} {
 			t.Run(fmt.Sprint(name, ahead), func(t *testing.T) {
-				deadline := time.Now().Add(ahead + 30*time.Second).UTC().Truncate(time.Second)
+				began := time.Now()
+				deadline := began.Add(ahead + 30*time.Second).UTC().Truncate(time.Second)
 				got := noticeFrom(t, provider, deadline, func() []string { return []string{time.Now().Add(ahead).UTC().Format(http.TimeFormat)} })
-				if early := time.Until(deadline) - ahead - got.Left; !got.Doomed || got.At != 0 || early < -250*time.Millisecond || early > time.Second {
-					t.Errorf("%+v is early by %v", got, early)
+				// The notice came during that call. It may be early by the second that the header leaves out.
+				least, most := time.Until(deadline)-ahead-time.Second, deadline.Sub(began)-ahead
+				if !got.Doomed || got.At != 0 || got.Left < least || got.Left > most {
+					t.Errorf("got %+v, want from %v to %v left", got, least, most)
 				}
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -60,6 +61,7 @@ func TestChangesOfSubscriptionsDoNotQueueBehindEachOther(t *testing.T) {
 		if rounds := time.Since(began) / time.Second; rounds > 2 {
 			t.Errorf("they took %d rounds", rounds)
 		}
+		synctest.Wait() // for the write that takes d away again, which lands at this instant
 		dial().block("publish a 1", "publish d 1", "publish b 1", "pubsub numsub e").expect("0", "0", "1", "*[$e 1]")
 		sub.expect("*[$message $b $1]")
 	})

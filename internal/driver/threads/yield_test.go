@@ -3,6 +3,7 @@ package threads
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 )
@@ -23,16 +24,19 @@ func TestLongWorkOnOneProcessorLetsPacketsIn(t *testing.T) {
 			}
 		}
 	}()
-	for sent := int32(1); sent <= 100; sent++ {
+	waits := make([]int, 100)
+	for packet := range waits {
 		if _, err := out.Write([]byte{0}); err != nil {
 			t.Fatal(err)
 		}
-		// Go's scheduler now and then takes up the yielding goroutine again out of turn.
-		for yields := 0; heard.Load() < sent; yields++ {
-			if yields == 10 {
-				t.Fatalf("packet %d has waited through %d yields", sent, yields)
-			}
+		for int(heard.Load()) <= packet {
 			Yield()
+			waits[packet]++
 		}
+	}
+	// Another of Go's threads may take a packet from the kernel and then lose its core, so no single wait has a bound.
+	slices.Sort(waits)
+	if median := waits[len(waits)/2]; median > 2 {
+		t.Errorf("half of the packets have waited through %d yields or more", median)
 	}
 }

@@ -52,7 +52,8 @@ func TestRecoverWaitsUntilATwinIsStopped(t *testing.T) {
 	var twin *transport.Transport
 	var err error
 	f.change(func() {
-		twin, err = transport.Listen("127.0.0.1:0", transport.Options{}, func(in *wire.Frame) {
+		// On the host of the other tests' nodes, one of those could get its port once it has stopped, and answer as the twin.
+		twin, err = transport.Listen("127.0.0.2:0", transport.Options{}, func(in *wire.Frame) {
 			f.change(func() {
 				reply := &wire.Inspection{Replicas: []wire.ReplicaFacts{{Replica: 1, Config: voters(5)}}}
 				twin.Send(cluster.Contact{ID: in.From}, &wire.Frame{Header: wire.Header{Cluster: f.spec.ID, From: 1, To: in.From}, Control: []wire.Control{reply}})
