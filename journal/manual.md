@@ -40,7 +40,8 @@ Links to bugs broke into sentences, old releases were named throughout, and the 
 
 - Each page starts with what it is for, and has at most one note on known issues. The note names the kind of bug and links to a section, so a fixed bug seldom changes a page.
 - Every heading was kept, since messages, checks and other pages name them. Long sections got subheadings.
-- The manual uses the field's word: quorum read, merged transaction, topic log, synchronous. `architecture.md` gives the code's name in parentheses, since its reader goes on to the code.
+- The manual uses the field's word: quorum read, merged transaction, topic log, synchronous. `architecture.md` and `replication.md` give the code's name in parentheses, since their readers go on to the code.
+  In `replication.md` most sections now start with their problem. It keeps the terms that a proof must define, such as *incarnation* and *seal*.
   *Hold*, *patient*, *tick*, *shipper* and *base* stayed, since flags, metrics and messages have them. They are in the glossary.
 - What holds only while release 0.9 still runs went to the changelog.
 
