@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -29,7 +30,11 @@ func newDoor(port int) (*door, error) {
 	if port == 0 {
 		// A socket keeps its port while shut only if it asked for that port by number.
 		listener.Close()
-		return newDoor(addr.Port)
+		d, err := newDoor(addr.Port)
+		if errors.Is(err, syscall.EADDRINUSE) { // another process has taken the port in between
+			return newDoor(0)
+		}
+		return d, err
 	}
 	defer listener.Close()
 	file, err := listener.File()
