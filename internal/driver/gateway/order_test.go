@@ -107,11 +107,13 @@ func TestWorkOnOneTagIsOnePlainCall(t *testing.T) {
 	}
 }
 
+// On a fake clock, since a stall would regroup the commands.
 func TestEachCommandOfABatchFailsAlone(t *testing.T) {
-	addr, _ := start(t, troubled(), Options{})
-	p := dial(t, addr)
-	p.send("set a x", "incr a", "set down 1", "set b 1", "mset b 2 down 2", "lpush b y", "lpush a y", "get lost", "incr c", "mget a b c")
-	p.expect("+OK", "-ERR value is not", "-NOTAPPLIED", "+OK", "-NOTAPPLIED", "-NOTAPPLIED an earlier", "-WRONGTYPE", "-NOTAPPLIED", "1", "*[$x $1 $1]")
+	withClients(t, troubled(), Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+		p := dial()
+		p.send("set a x", "incr a", "set down 1", "set b 1", "mset b 2 down 2", "lpush b y", "lpush a y", "get lost", "incr c", "mget a b c")
+		p.expect("+OK", "-ERR value is not", "-NOTAPPLIED", "+OK", "-NOTAPPLIED", "-NOTAPPLIED an earlier", "-WRONGTYPE", "-NOTAPPLIED", "1", "*[$x $1 $1]")
+	})
 }
 
 func TestOnlyAConnectionThatOptsOutOvertakesAStalledShard(t *testing.T) {

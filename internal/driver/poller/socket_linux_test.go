@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -62,6 +63,13 @@ func TestAShortReadHidesNothing(t *testing.T) {
 	must(t, errors.Join(err, far.Close()))
 	time.Sleep(20 * time.Millisecond)
 	<-near.Readable
+	// At urgent data, Linux answers EAGAIN to a thread that has a signal pending, such as the one by which Go preempts it.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	preempting := unix.Sigset_t{}
+	preempting.Val[0] = 1 << (unix.SIGURG - 1)
+	must(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preempting, nil))
+	defer func() { must(t, unix.PthreadSigmask(unix.SIG_UNBLOCK, &preempting, nil)) }()
 	if got, err := io.ReadAll(near); err != nil || string(got) != "onetwo" {
 		t.Errorf("got %q, %v", got, err)
 	}

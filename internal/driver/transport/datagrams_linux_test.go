@@ -71,6 +71,13 @@ func (e *end) sent() (datagrams uint64, open bool) {
 	return datagrams, open
 }
 
+// awaitForEver keeps an end from taking a datagram for lost, as it would when a busy machine holds up the answer.
+func (e *end) awaitForEver() {
+	e.datagrams.mu.Lock()
+	defer e.datagrams.mu.Unlock()
+	e.datagrams.checking = true
+}
+
 func (p *polled) openShortcut() {
 	eventually(p.T, "a probe is echoed", func() bool {
 		p.poll(nil)
@@ -82,6 +89,7 @@ func (p *polled) openShortcut() {
 func TestAPollAndItsAnswerNeedNoConnectionButItsKey(t *testing.T) {
 	plainAndSecured(t, func(t *testing.T, secret string) {
 		p := newPolled(t, secret)
+		p.gateway.awaitForEver()
 		p.openShortcut()
 		p.poll(make([]byte, 2*datagramBytes)) // this answer takes the connection
 		p.node.control(t, dropAll)
@@ -252,6 +260,7 @@ func TestADatagramKeepsItsHeaderWithoutRepeatingIt(t *testing.T) {
 
 func TestGatheredPollsLeaveAsDatagramsAtTheFlush(t *testing.T) {
 	gateway := newEnd(t, 100, "", "")
+	gateway.awaitForEver()
 	var pairs []*polled
 	for id := range cluster.NodeID(batchDatagrams + 3) {
 		p := &polled{T: t, node: newPolledNode(t, 1+id, ""), gateway: gateway}

@@ -76,7 +76,7 @@ func (c *client) connect() error {
 	var failures error
 	for _, gw := range append(preferred, shunned...) {
 		breaks, restarts := gw.breaks.Load(), gw.restarts.Load()
-		ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), g.dialTimeout)
 		conn, err := loadgen.Dial(ctx, g.cfg.Dial, gw.addr, g.cfg.Password, replyBuffer)
 		if err == nil {
 			err = conn.Name(ctx, c.unordered)

@@ -28,6 +28,8 @@ type Generator struct {
 	sweeping atomic.Pointer[loadgen.Sweep]
 	// patience is how long Preload and Finish go on trying without any success.
 	patience time.Duration
+	// dialTimeout is how long a gateway has to take a connection.
+	dialTimeout time.Duration
 
 	mu      sync.Mutex
 	start   time.Duration
@@ -51,7 +53,7 @@ func New(cfg Config) (*Generator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("traffic: %w", err)
 	}
-	g := &Generator{cfg: cfg, epoch: time.Now(), patience: 3 * cfg.Timeout, stalls: stalls{}}
+	g := &Generator{cfg: cfg, epoch: time.Now(), patience: 3 * cfg.Timeout, dialTimeout: dialTimeout, stalls: stalls{}}
 	g.result = Result{Workload: cfg.Workload, Errors: map[ErrorKind]int{}}
 	if g.keys, err = newKeyspace(&g.cfg); err != nil {
 		return nil, fmt.Errorf("traffic: %w", err)

@@ -32,6 +32,7 @@ func preloaded(t *testing.T, cfg Config) *Generator {
 	t.Helper()
 	g, err := New(cfg)
 	if err == nil {
+		g.dialTimeout = g.patience // these stores take every connection, however busy the machine is
 		err = g.Preload(t.Context())
 	}
 	if err != nil {

@@ -114,7 +114,9 @@ func (f *fleet) answer(self *cluster.Machine, question wire.Control) wire.Contro
 		self.Draining = !q.Cancel
 		return &wire.Done{}
 	case *wire.Relay:
-		f.machines[q.To-1].Draining = !q.Drain.Cancel
+		if q.Drain != nil { // any question may be relayed once its answer is slow
+			f.machines[q.To-1].Draining = !q.Drain.Cancel
+		}
 	case *wire.Fence:
 		f.commands = append(f.commands, fmt.Sprintf("%s fences %d", self.Name, q.Nodes))
 		return &wire.Done{}

@@ -135,11 +135,16 @@ func TestADownloadThatBreaksOffIsRepeated(t *testing.T) {
 func bucketAt(t *testing.T, mock *httptest.Server) Storage { return namedBucketAt(t, "bucket", mock) }
 
 func namedBucketAt(t *testing.T, name string, mock *httptest.Server) Storage {
+	return bucketWith(t, name, S3Options{}, mock)
+}
+
+func bucketWith(t *testing.T, name string, options S3Options, mock *httptest.Server) Storage {
 	t.Cleanup(mock.Close)
 	s3test.Isolate(t, mock.URL)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	storage, err := OpenStorage(t.Context(), "s3://"+name, S3Options{Endpoint: mock.URL, quiet: 300 * time.Millisecond})
+	options.Endpoint = mock.URL
+	storage, err := OpenStorage(t.Context(), "s3://"+name, options)
 	must(t, err)
 	return storage
 }
@@ -186,7 +191,7 @@ func TestAStalledTransferIsRepeated(t *testing.T) {
 	var begun sync.Map
 	over := make(chan struct{})
 	defer close(over)
-	storage := bucketAt(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	storage := bucketWith(t, "bucket", S3Options{quiet: 300 * time.Millisecond}, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, again := begun.LoadOrStore(r.Method, true)
 		if r.Method == http.MethodGet {
 			fmt.Fprint(w, "con")
