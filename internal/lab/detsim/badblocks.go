@@ -72,13 +72,17 @@ func (w *world) spareLastCopies() {
 	}
 }
 
-func (d *drive) badBlockIn(span rows.Span) *badBlock {
-	for _, bad := range d.m.image.badBlocks {
-		if bad.span.Contains(span.Lo) {
-			return bad
+// badBlockIn returns the bad block of the shard where a span begins. An heir's span lies within that of the
+// shard that it came from, so two can match. The one with the higher shard number then counts.
+func (d *drive) badBlockIn(span rows.Span) (found *badBlock) {
+	var foundIn cluster.ShardID
+	for shard, bad := range d.m.image.badBlocks {
+		if bad.span.Contains(span.Lo) && (found == nil || shard > foundIn) {
+			found = bad
+			foundIn = shard
 		}
 	}
-	return nil
+	return found
 }
 
 func (d *drive) Damaged(span rows.Span) bool {

@@ -241,17 +241,20 @@ func TestTheFormatRisesWithTheLastMachineAndThenKeepsOldOnesOut(t *testing.T) {
 		upgrade(last)
 		wantFormat(next.Newest)
 
-		for name, start := range map[string]func(){
-			"a newcomer": func() { w.addThrough(w.inCell(0)[0], 1, anySpot); w.pass(time.Second) },
-			"a rollback": func() { w.crash(last); last.facts.Formats = cluster.BuildFormats; w.boot(last) },
+		for _, c := range []struct {
+			name  string
+			start func()
+		}{
+			{"a newcomer", func() { w.addThrough(w.inCell(0)[0], 1, anySpot); w.pass(time.Second) }},
+			{"a rollback", func() { w.crash(last); last.facts.Formats = cluster.BuildFormats; w.boot(last) }},
 		} {
 			func() {
 				defer func() {
 					if f, _ := recover().(*Failure); f == nil || !strings.Contains(f.Detail, "run a newer release") {
-						t.Errorf("%s that is too old: %+v", name, f)
+						t.Errorf("%s that is too old: %+v", c.name, f)
 					}
 				}()
-				start()
+				c.start()
 			}()
 			last.process = nil
 		}
