@@ -366,20 +366,24 @@ var (
 	errLost    = &router.Error{Outcome: router.ErrUnknown, Reason: "lost"}
 )
 
+// On a simulated clock, since a starved machine would add calls.
 func TestAPipelineTakesAFewCallsForEachShard(t *testing.T) {
-	w := newWorld(t, 16)
-	requests := make([]Request, 1000)
-	for i := range requests {
-		requests[i] = one("incr", strconv.Itoa(i/2))
-	}
-	for i, r := range w.pipeline(requests...) {
-		if want := resp.AppendInt(nil, int64(i%2+1)); !bytes.Equal(r.Reply, want) {
-			t.Fatalf("request %d: %q, %v", i, r.Reply, r.Err)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 16)
+		w.fixOrder(0)
+		requests := make([]Request, 1000)
+		for i := range requests {
+			requests[i] = one("incr", strconv.Itoa(i/2))
 		}
-	}
-	if w.settled(); w.calls.Load() != 3*16 {
-		t.Errorf("%d calls", w.calls.Load())
-	}
+		for i, r := range w.pipeline(requests...) {
+			if want := resp.AppendInt(nil, int64(i%2+1)); !bytes.Equal(r.Reply, want) {
+				t.Fatalf("request %d: %q, %v", i, r.Reply, r.Err)
+			}
+		}
+		if w.settled(); w.calls.Load() != 3*16 {
+			t.Errorf("%d calls", w.calls.Load())
+		}
+	})
 }
 
 func TestEachRequestOfAPipelineFailsAlone(t *testing.T) {
