@@ -40,7 +40,7 @@ func ToCommand(shell string) Sink {
 		cmd := exec.CommandContext(ctx, "/bin/sh", "-c", shell)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = readerOf(lines), os.Stdout, os.Stderr
 		if err := cmd.Run(); err != nil {
-			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %s", first, err.Error()) // whose exit code is not ours
+			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %w", first, err)
 		}
 		return nil
 	}
