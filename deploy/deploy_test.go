@@ -2,10 +2,12 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -64,5 +66,19 @@ func TestOnlyABlankLocalDiskIsFormatted(t *testing.T) {
 		if got := string(out); (err == nil && got != c.want) || (err != nil && (c.want == "" || !strings.HasPrefix(got, c.want) || strings.Contains(got, "mkfs"))) {
 			t.Errorf("%s: got %q and %v, want %q", c.name, out, err, c.want)
 		}
+	}
+}
+
+// Between releases the chart's version is a prerelease of the next, so that Helm sorts it after the last one.
+func TestTheChartsVersionFollowsTheChangelog(t *testing.T) {
+	changelog := read(t, "../CHANGELOG.md")
+	released := regexp.MustCompile(`(?m)^## (\d+)\.(\d+)`).FindStringSubmatch(changelog)
+	want := fmt.Sprintf("%s.%s.0", released[1], released[2])
+	if strings.Contains(changelog, "\n## Unreleased\n") {
+		minor, _ := strconv.Atoi(released[2])
+		want = fmt.Sprintf("%s.%d.0-dev", released[1], minor+1)
+	}
+	if !strings.Contains(read(t, "chart/Chart.yaml"), "\nversion: "+want+"\nappVersion: "+want+"\n") {
+		t.Errorf("the chart's version and appVersion should be %s", want)
 	}
 }
