@@ -70,13 +70,23 @@ func groupOf(described types.AutoScalingGroup) (group Group, market string) {
 		Max:      int(aws.ToInt32(described.MaxSize)),
 	}
 	for _, instance := range described.Instances {
-		// An instance in any other state no longer counts toward the group's size.
-		if instance.LifecycleState == types.LifecycleStateInService || strings.HasPrefix(string(instance.LifecycleState), "Pending") {
+		if countsTowardSize(instance.LifecycleState) {
 			group.Machines = append(group.Machines, aws.ToString(instance.InstanceId))
 		}
 	}
 	return group, market
 }
+
+func countsTowardSize(state types.LifecycleState) bool {
+	stage, _, _ := strings.Cut(string(state), ":")
+	return slices.Contains([]types.LifecycleState{
+		types.LifecycleStatePending, types.LifecycleStateInService, types.LifecycleStateReplacingRootVolume, types.LifecycleStateRootVolumeReplaced,
+	}, types.LifecycleState(stage))
+}
+
+// once turns the library's retries off for a change. A repeat of one whose answer was lost could lower the size again,
+// or undo a later order, and AWS would then end a machine of its own choice. The next round looks before it repeats.
+func once(o *autoscaling.Options) { o.Retryer = aws.NopRetryer{} }
 
 // current looks again just before a change, since AWS has no conditional ones and another autoscaler may have acted.
 func (a AWS) current(ctx context.Context, name string) (Group, error) {
@@ -97,7 +107,7 @@ func (a AWS) Grow(ctx context.Context, name string, size int) error {
 	if err != nil || group.Size >= size {
 		return err
 	}
-	_, err = a.Client.SetDesiredCapacity(ctx, &autoscaling.SetDesiredCapacityInput{AutoScalingGroupName: &name, DesiredCapacity: aws.Int32(int32(size))})
+	_, err = a.Client.SetDesiredCapacity(ctx, &autoscaling.SetDesiredCapacityInput{AutoScalingGroupName: &name, DesiredCapacity: aws.Int32(int32(size))}, once)
 	return err
 }
 
@@ -109,6 +119,6 @@ func (a AWS) Remove(ctx context.Context, name, machine string) error {
 	}
 	_, err = a.Client.TerminateInstanceInAutoScalingGroup(ctx, &autoscaling.TerminateInstanceInAutoScalingGroupInput{
 		InstanceId: &machine, ShouldDecrementDesiredCapacity: aws.Bool(true),
-	})
+	}, once)
 	return err
 }
