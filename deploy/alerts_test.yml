@@ -403,3 +403,38 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, port: clients, severity: ticket}
             exp_annotations: {summary: "A certificate of the clients port has under a week left"}
+  - name: followers that keep up, die, stall, hand over to a spare, and never load a base
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_follow_through_timestamp_seconds{cluster="well", instance="1"}', values: 0x29 1798+60x120}
+      - {series: 'spotkv_follow_through_timestamp_seconds{cluster="dead", instance="1"}', values: 0+60x10}
+      - {series: 'spotkv_follow_through_timestamp_seconds{cluster="stalled", instance="1"}', values: 0+60x10 600x140}
+      - {series: 'spotkv_follow_through_timestamp_seconds{cluster="spared", instance="1"}', values: 0+60x10}
+      - {series: 'spotkv_follow_through_timestamp_seconds{cluster="spared", instance="2"}', values: 0+60x150}
+      - {series: 'spotkv_follow_through_timestamp_seconds{cluster="baseless", instance="1"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: SpotkvFollowerLate}
+      - eval_time: 140m
+        alertname: SpotkvFollowerLate
+        exp_alerts:
+          - exp_labels: {cluster: dead, severity: page}
+            exp_annotations: {summary: "The second region is over a minute behind, or its follower is dead"}
+          - exp_labels: {cluster: stalled, severity: page}
+            exp_annotations: {summary: "The second region is over a minute behind, or its follower is dead"}
+      - {eval_time: 110m, alertname: SpotkvFollowerNeedsBase}
+      - eval_time: 140m
+        alertname: SpotkvFollowerNeedsBase
+        exp_alerts:
+          - exp_labels: {cluster: baseless, severity: ticket}
+            exp_annotations: {summary: "The second region has no whole base, so it cannot take over"}
+  - name: a seed that restarts, and one that stays dead
+    interval: 1m
+    input_series:
+      - {series: 'spotkv_autoscaler_lost_seeds{cluster="a", instance="1"}', values: 0x4 1x9 0x4 1x30}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: SpotkvSeedLost}
+      - eval_time: 40m
+        alertname: SpotkvSeedLost
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations: {summary: "1 seeds are lost, and new machines can join only through the others"}

@@ -82,9 +82,12 @@ func rehearse(ctx context.Context, loop *autoscale.Loop) error {
 	if err != nil {
 		return err
 	}
+	if plan.LostSeeds > 0 {
+		fmt.Printf("%d of the seeds are lost.\n", plan.LostSeeds)
+	}
 	if plan.Withheld > 0 {
 		fmt.Printf("--max-machines leaves out %d machines.\n", plan.Withheld)
-	} else if len(plan.Steps) == 0 {
+	} else if len(plan.Steps)+plan.LostSeeds == 0 {
 		fmt.Println("No machine is lacking.")
 	}
 	return nil
@@ -95,11 +98,7 @@ func (c *autoscaleCommand) keepScaling(ctx context.Context, loop *autoscale.Loop
 	log := c.logger()
 	defer serviceLog.flush(lastWordsLimit)
 	metrics := monitor.NewRegistry(version())
-	gauge := func(name, help string) prometheus.Gauge {
-		return promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
-	}
-	dry := gauge("spotkv_autoscaler_dry_groups", "Groups whose orders go unfilled.")
-	withheld := gauge("spotkv_autoscaler_withheld_machines", "Machines that are needed, and that --max-machines leaves out.")
+	publish := registerPlanMetrics(metrics)
 	var trouble atomic.Pointer[error]
 	trouble.Store(new(errors.New("the first round has not ended")))
 	ready := func() error { return *trouble.Load() }
@@ -119,8 +118,7 @@ func (c *autoscaleCommand) keepScaling(ctx context.Context, loop *autoscale.Loop
 		trouble.Store(&err)
 		if err == nil {
 			logShortages(log, last, plan)
-			dry.Set(float64(len(plan.Dry)))
-			withheld.Set(float64(plan.Withheld))
+			publish(plan)
 			last = plan
 		}
 		select {
@@ -131,7 +129,25 @@ func (c *autoscaleCommand) keepScaling(ctx context.Context, loop *autoscale.Loop
 	return nil
 }
 
+// registerPlanMetrics returns the function that sets them.
+func registerPlanMetrics(metrics prometheus.Registerer) func(autoscale.Plan) {
+	gauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	dry := gauge("spotkv_autoscaler_dry_groups", "Groups whose orders go unfilled.")
+	withheld := gauge("spotkv_autoscaler_withheld_machines", "Machines that are needed, and that --max-machines leaves out.")
+	lostSeeds := gauge("spotkv_autoscaler_lost_seeds", "Seeds that are dead or leaving, and that no group replaces by its minimum.")
+	return func(plan autoscale.Plan) {
+		dry.Set(float64(len(plan.Dry)))
+		withheld.Set(float64(plan.Withheld))
+		lostSeeds.Set(float64(plan.LostSeeds))
+	}
+}
+
 func logShortages(log *slog.Logger, last, plan autoscale.Plan) {
+	if plan.LostSeeds > last.LostSeeds {
+		log.Warn("seeds are lost, and any on-demand groups stand in for them", "seeds", plan.LostSeeds)
+	}
 	if !slices.Equal(last.Dry, plan.Dry) {
 		log.Info("the dry groups have changed", "dry", plan.Dry)
 	}

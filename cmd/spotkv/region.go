@@ -88,6 +88,12 @@ func (c *importCommand) runRegion(ctx context.Context, to *follow.Target) error 
 
 func (c *importCommand) serveRegion(region *follow.Region) (io.Closer, error) {
 	metrics := monitor.NewRegistry(version())
+	registerRegionMetrics(metrics, region)
+	always := func() error { return nil }
+	return c.serve(monitor.Process{Role: "import", Metrics: metrics, Healthy: always, Ready: always}, monitor.Options{Log: c.logger()})
+}
+
+func registerRegionMetrics(metrics prometheus.Registerer, region *follow.Region) {
 	one := map[bool]float64{true: 1}
 	gauge := func(name, help string, value func(follow.RegionStatus) float64) {
 		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return value(region.Status()) }))
@@ -98,8 +104,6 @@ func (c *importCommand) serveRegion(region *follow.Region) (io.Closer, error) {
 		func(s follow.RegionStatus) float64 { return one[s.Active] })
 	changes := prometheus.CounterOpts{Name: "spotkv_follow_changes_total", Help: "Changes that this process has applied."}
 	metrics.MustRegister(prometheus.NewCounterFunc(changes, func() float64 { return float64(region.Status().Changes) }))
-	always := func() error { return nil }
-	return c.serve(monitor.Process{Role: "import", Metrics: metrics, Healthy: always, Ready: always}, monitor.Options{Log: c.logger()})
 }
 
 // showingRegion does some work, and prints the status at intervals.

@@ -21,9 +21,10 @@ locals {
     backup = merge(local.common, { secret-file = "/etc/spotkv/cluster.secret" })
   }
   boot = {
-    for kind, role in merge({ spot = "node", seed = "node", gateway = "gateway" }, { for role in keys(local.backups) : role => role }) : kind => base64encode(templatefile("${path.module}/boot.sh.tftpl", {
-      role = role, on_demand = kind == "seed", settings = yamlencode(local.settings[role]), secrets = local.secrets[role],
-      name = var.name, region = local.region, package = var.package, backup_flags = join(" ", local.backup_flags),
+    for kind, role in merge({ spot = "node", on_demand = "node", seed = "node", gateway = "gateway" }, { for role in keys(local.backups) : role => role }) : kind => base64encode(templatefile("${path.module}/boot.sh.tftpl", {
+      role     = role, on_demand = contains(["seed", "on_demand"], kind), in_group = kind != "seed",
+      settings = yamlencode(local.settings[role]), secrets = local.secrets[role],
+      name     = var.name, region = local.region, package = var.package, backup_flags = join(" ", local.backup_flags),
     }))
   }
 }

@@ -4,7 +4,11 @@
 locals {
   # Only a new seed or pool goes by this order. One that exists stays in its subnet.
   subnets = sort(var.subnet_ids)
-  pools   = { for pair in setproduct(var.spot_types, range(3)) : "${pair[0]}-${pair[1]}" => { type = pair[0], subnet = local.subnets[pair[1]] } }
+  # The on-demand pools stay empty until spotkv autoscale needs them, for a lost seed or for dry spot pools.
+  pools = merge(
+    { for pair in setproduct(var.spot_types, range(3)) : "${pair[0]}-${pair[1]}" => { market = "spot", type = pair[0], subnet = local.subnets[pair[1]] } },
+    { for zone in range(3) : "on-demand-${zone}" => { market = "on-demand", type = var.on_demand.type, subnet = local.subnets[zone] } },
+  )
   # A pool may have no capacity today, so the founding waits for only this many.
   founding_pools = max(5, 2 * length(var.spot_types))
 }
@@ -70,19 +74,34 @@ resource "aws_launch_template" "spot" {
   }
 }
 
+resource "aws_launch_template" "on_demand" {
+  name_prefix            = "${var.name}-on-demand-"
+  image_id               = var.image_id
+  instance_type          = var.on_demand.type
+  vpc_security_group_ids = [aws_security_group.machines.id]
+  key_name               = var.ssh.key_name
+  user_data              = local.boot.on_demand
+  iam_instance_profile {
+    name = aws_iam_instance_profile.machine["node"].name
+  }
+  metadata_options {
+    http_tokens = "required"
+  }
+}
+
 # There is no instance refresh, which would go on in all pools at once. A change reaches only new machines.
 resource "aws_autoscaling_group" "pool" {
   for_each            = local.pools
   name                = "${var.name}-${each.key}"
   vpc_zone_identifier = [each.value.subnet]
-  min_size            = var.machines_per_pool
+  min_size            = each.value.market == "spot" ? var.machines_per_pool : 0
   max_size            = 3 * var.machines_per_pool
   health_check_type   = "EC2"
   capacity_rebalance  = false
   # A pool may have no capacity today.
   wait_for_capacity_timeout = "0"
   launch_template {
-    id      = aws_launch_template.spot[each.value.type].id
+    id      = each.value.market == "spot" ? aws_launch_template.spot[each.value.type].id : aws_launch_template.on_demand.id
     version = "$Latest"
   }
   # A machine that is scaled in takes this for its notice.
@@ -100,7 +119,7 @@ resource "aws_autoscaling_group" "pool" {
   # spotkv autoscale manages only the groups with this tag.
   tag {
     key                 = "spotkv-market"
-    value               = "spot"
+    value               = each.value.market
     propagate_at_launch = false
   }
   lifecycle {

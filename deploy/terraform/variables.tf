@@ -71,7 +71,7 @@ variable "machines_per_pool" {
 }
 
 variable "on_demand" {
-  description = "The seeds, which hold the anchors. Their type needs local NVMe."
+  description = "The seeds, which hold the anchors. Their type needs local NVMe, and is also that of the on-demand machines that the autoscaler buys."
   type        = object({ count = optional(number, 5), type = optional(string, "m6gd.large") })
   default     = {}
   validation {

@@ -10,9 +10,9 @@ from lib import *
 TEMPLATE = os.path.abspath(os.environ.get("TEMPLATE", "../../deploy/terraform/boot.sh.tftpl"))
 
 
-def boot(role, on_demand, denials):
+def boot(role, is_seed, denials):
     work = Path(Fleet().dir)
-    values = {"role": role, "on_demand": on_demand, "settings": "seed: []\n", "secrets": ["cluster.secret"], "name": "shop", "region": "here",
+    values = {"role": role, "on_demand": is_seed, "in_group": not is_seed, "settings": "seed: []\n", "secrets": ["cluster.secret"], "name": "shop", "region": "here",
               "package": {"bucket": "b", "key": "k"}, "backup_flags": "--every=6h"}
     rendered = subprocess.run(["terraform", f"-chdir={work}", "console"], capture_output=True, text=True,
                               input=f'jsonencode(templatefile("{TEMPLATE}", {json.dumps(values)}))')

@@ -156,6 +156,9 @@ func (c *cluster) metricsExist(t *testing.T) {
 			t.Errorf("%s names no metric", file)
 		}
 		for _, metric := range named {
+			if strings.HasPrefix(metric, "spotkv_follow_") || strings.HasPrefix(metric, "spotkv_autoscaler_") {
+				continue // a test in cmd/spotkv checks these
+			}
 			if !regexp.MustCompile(`\n(# TYPE )?` + metric + `[{ ]`).MatchString(served) {
 				t.Errorf("%s names %s, which nothing serves", file, metric)
 			}

@@ -105,6 +105,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Only {{ $value }} on-demand machines are left to be the seeds and to hold the anchors"
+      - alert: SpotkvSeedLost
+        # The autoscaler's stand-in silences SpotkvOnDemandLost, but new machines cannot join through it.
+        expr: max by (cluster) (spotkv_autoscaler_lost_seeds) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} seeds are lost, and new machines can join only through the others"
       - alert: SpotkvAnchorsMissing
         expr: |
           min by (cluster) (sum without (state) (spotkv_cluster_shards) - spotkv_cluster_anchored)
@@ -145,6 +152,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The feed of changes has had no whole base since it began, or since its last gap
+      - alert: SpotkvFollowerLate
+        # The range keeps it firing once the follower has died. One that is loading its first base reports 0.
+        expr: time() - (max by (cluster) (max_over_time(spotkv_follow_through_timestamp_seconds[6h])) > 0) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The second region is over a minute behind, or its follower is dead
+      - alert: SpotkvFollowerNeedsBase
+        expr: max by (cluster) (max_over_time(spotkv_follow_through_timestamp_seconds[6h])) == 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: The second region has no whole base, so it cannot take over
       - alert: SpotkvCertificateExpiring
         expr: min by (cluster, port) (spotkv_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
         # A renewal reaches the processes at different times.

@@ -27,7 +27,7 @@ variables {
 run "defaults" {
   command = plan
   assert {
-    condition     = length(aws_autoscaling_group.pool) == 9 && endswith(output.founding_command, "--machines 17")
+    condition     = length([for pool in aws_autoscaling_group.pool : pool if pool.min_size == 2]) == 9 && endswith(output.founding_command, "--machines 17")
     error_message = "There should be nine pools of two and five seeds, and the founding should do without three pools."
   }
   assert {
@@ -44,7 +44,20 @@ run "defaults" {
   }
   assert {
     condition     = strcontains(base64decode(aws_instance.seed[0].user_data_base64), "ON_DEMAND=true") && strcontains(base64decode(aws_launch_template.spot["m6gd.large"].user_data), "ON_DEMAND=false")
-    error_message = "Only the seeds are on demand."
+    error_message = "The seeds are on demand, and spot machines are not."
+  }
+  assert {
+    condition = [0, 0, 0] == [for pool in aws_autoscaling_group.pool : pool.min_size
+    if contains([for tag in pool.tag : "${tag.key}=${tag.value}"], "spotkv-market=on-demand")]
+    error_message = "The autoscaler needs an on-demand group in each zone, which costs nothing until then."
+  }
+  assert {
+    condition     = alltrue([for words in ["ON_DEMAND=true", "poweroff"] : strcontains(base64decode(aws_launch_template.on_demand.user_data), words)])
+    error_message = "A stand-in is on demand, and its group replaces it if its boot fails."
+  }
+  assert {
+    condition     = !strcontains(base64decode(aws_instance.seed[0].user_data_base64), "poweroff")
+    error_message = "A seed whose boot fails must keep trying."
   }
   assert {
     condition     = strcontains(base64decode(aws_launch_template.spot["m6gd.large"].user_data), "SPOTKV_NAME=")

@@ -24,6 +24,8 @@ type Policy struct {
 	ShrinkAfter time.Duration
 	// Seeds are the addresses, with names resolved, of nodes that are never drained.
 	Seeds []string
+	// SeedCount is how many seeds there are. An on-demand machine stands in for each that is lost.
+	SeedCount int
 
 	unfilled, unjoined spells
 	peaks              map[string]*peak
@@ -64,6 +66,8 @@ type Plan struct {
 	Dry []string
 	// Withheld counts the machines that MaxMachines leaves out.
 	Withheld int
+	// LostSeeds counts the seeds that no group replaces by its minimum. A stand-in does not bring back a seed's address.
+	LostSeeds int
 }
 
 var errCellSilent = errors.New("a cell does not answer, so nobody knows which machines are needed")
@@ -81,8 +85,8 @@ func (p *Policy) Decide(now time.Time, status *admin.Status, groups []Group) (Pl
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{Dry: p.findDry(now, pools)}
-	setTargets(pools, livePools(status))
+	plan := Plan{Dry: p.findDry(now, pools), LostSeeds: p.lostSeeds(status, pools)}
+	setTargets(pools, livePools(status), plan.LostSeeds)
 	ordered, withheld := sizes(pools, p.MaxMachines)
 	plan.Withheld = withheld
 	sound := status.Shards.Healthy == status.Shards.Total && status.Unknown == 0
@@ -98,6 +102,29 @@ func (p *Policy) Decide(now time.Time, status *admin.Status, groups []Group) (Pl
 		}
 	}
 	return plan, nil
+}
+
+// lostSeeds counts machines rather than addresses, since a seed may be reached at another address than its node's own.
+func (p *Policy) lostSeeds(status *admin.Status, pools []*pool) int {
+	present := 0
+	inOnDemandGroup := map[cluster.NodeID]bool{}
+	for _, pool := range pools {
+		if !pool.OnDemand {
+			continue
+		}
+		present += pool.Min
+		for _, m := range pool.staying {
+			inOnDemandGroup[m.node.ID] = true
+		}
+	}
+	for i := range status.Machines {
+		m := &status.Machines[i]
+		mayBeSeed := m.OnDemand || slices.Contains(p.Seeds, m.Addr)
+		if mayBeSeed && stays(m) && !inOnDemandGroup[m.ID] {
+			present++
+		}
+	}
+	return max(p.SeedCount-present, 0)
 }
 
 // findDry marks the pools that have waited too long for a machine, and returns their names.

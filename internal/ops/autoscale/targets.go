@@ -6,8 +6,8 @@ import "github.com/spotkv/spotkv/internal/base/cluster"
 //
 // A spot pool should have what the status asks. What a dry one lacks goes to the other spot pools, and what those
 // cannot take to on-demand ones. On-demand pools also stand in at once for spot pools that are missing from five,
-// since a shard parks within a notice, and an order is known to be unfilled only after minutes.
-func setTargets(pools []*pool, liveSpotPools int) {
+// since a shard parks within a notice, and an order is known to be unfilled only after minutes. And they stand in for lost seeds.
+func setTargets(pools []*pool, liveSpotPools, lostSeeds int) {
 	var spot, onDemand []*pool
 	for _, p := range pools {
 		if p.OnDemand {
@@ -32,7 +32,7 @@ func setTargets(pools []*pool, liveSpotPools int) {
 			missingPools--
 		}
 	}
-	spread(lacking, onDemand)
+	spread(lacking+lostSeeds, onDemand)
 }
 
 // shortage is how many machines other pools must have for this one. The status already does without a pool in which nobody stays.
