@@ -33,7 +33,8 @@ func TestTheManualOnChanges(t *testing.T) {
 	local := []string{"spotkv ", "exec " + binary + " ", "10.0.0.5:7000", seed, "cluster.secret", filepath.Join(s.dir, "cluster.secret"),
 		"s3://my-bucket/spotkv", "s3://backups/spotkv --s3-endpoint " + endpoint, "my-bucket", s3test.Bucket}
 	s.must(os.WriteFile(filepath.Join(dir, "kcat"), []byte("#!/bin/sh\ncat >> topic\n"), 0o700))
-	examples := regexp.MustCompile(`(?m)^spotkv .*`).FindAllString(page, -1)
+	blocks := regexp.MustCompile("(?s)```sh\n.*?```").FindAllString(page, -1)
+	examples := regexp.MustCompile(`(?m)^spotkv .*`).FindAllString(strings.Join(blocks, "\n"), -1)
 	next := func() *exec.Cmd {
 		cmd := exec.CommandContext(t.Context(), "sh", "-c", strings.NewReplacer(local...).Replace(strings.TrimSuffix(examples[0], " &")))
 		cmd.Dir, cmd.Env, cmd.Stdout = dir, append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH")), new(bytes.Buffer)
