@@ -107,9 +107,15 @@ func TestWorkOnOneTagIsOnePlainCall(t *testing.T) {
 	}
 }
 
-// On a fake clock, since a stall would regroup the commands.
 func TestEachCommandOfABatchFailsAlone(t *testing.T) {
-	withClients(t, troubled(), Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
+	// A try that overtook the release of the last one's locks would have its train go in turn, and share the outcome of the lost call.
+	triesLast := distant{troubled(), func(call router.Call) time.Duration {
+		if step := wire.DecodeStep(call.Body); step != nil && step.Kind == wire.Try {
+			return time.Millisecond
+		}
+		return 0
+	}}
+	withClients(t, triesLast, Options{}, func(_ *testing.T, dial func() *peer, _ func()) {
 		p := dial()
 		p.send("set a x", "incr a", "set down 1", "set b 1", "mset b 2 down 2", "lpush b y", "lpush a y", "get lost", "incr c", "mget a b c")
 		p.expect("+OK", "-ERR value is not", "-NOTAPPLIED", "+OK", "-NOTAPPLIED", "-NOTAPPLIED an earlier", "-WRONGTYPE", "-NOTAPPLIED", "1", "*[$x $1 $1]")

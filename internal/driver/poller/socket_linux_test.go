@@ -94,21 +94,26 @@ func TestADeadlineOrACloseEndsAWait(t *testing.T) {
 }
 
 func TestNothingIsReadWithinATick(t *testing.T) {
-	tickAlways(t)
 	near, far := pair(t)
+	// A weighing would end the ticks whenever a busy machine holds up the writer.
+	weighAt := func(at time.Duration) {
+		process.mu.Lock()
+		defer process.mu.Unlock()
+		pace.weighed = at - weighInterval
+	}
+	weighAt(never)
+	defer weighAt(Now())
+	pace.tick.Store(int64(usualTick))
 	go func() {
 		for err := error(nil); err == nil; time.Sleep(100 * us) {
 			_, err = far.Write([]byte{0})
 		}
 	}()
-	// A busy machine may end the ticks at any time, but cannot make them shorter.
 	const reads = 10
 	space, began := make([]byte, 1<<10), time.Now()
-	for inRow := 0; inRow < reads; inRow++ {
+	for range reads {
 		_, err := near.Read(space)
-		if must(t, err); Tick() < usualTick {
-			inRow, began = -1, time.Now()
-		}
+		must(t, err)
 	}
 	if took := time.Since(began); took < reads/2*usualTick {
 		t.Errorf("%d reads took %v", reads, took)
