@@ -1,0 +1,22 @@
+# Tests changed because they could fail by chance
+
+[The search](../chance-failures.md) has the causes and the rates. No test gained a retry or a skip.
+
+| Test | Old | New | Why it is as strict |
+|---|---|---|---|
+| `txn`: `TestGatewaysThatWantTheSameKeysTakeTurns` | Any order of goroutines | Three fixed orders (`fixOrder`) | The same workload and bound, three times |
+| `txn`: the tests of `batches_test.go` and `gathering_test.go`, `TestAQuietTrain…`, `TestLongPipelinesLeaveTrains…` | Any order | One fixed order | The same bounds. The tests of right answers under contention keep their free order |
+| `txn`: `TestAPipelineTakesAFewCallsForEachShard` | Real time | A fake clock, and a fixed order | The count is still exact |
+| `gateway`: `TestAClientThatNeverReadsIsHeldBack` | Real sockets and time | Pipes, on a fake clock | The same steps and limits. The pile must now be there at once |
+| `gateway`: `TestFailuresSayWhatMayHaveHappened` | Each command followed the last reply at once | On a fake clock, 10 ms later | The same commands and replies |
+| `gateway`: `TestEachCommandOfABatchFailsAlone` | Tries raced releases | On a fake clock, where a try takes 1 ms | The same commands and replies |
+| `gateway`: `TestChangesOfSubscriptionsDoNotQueue…` | It published at the instant of the last write | It lets that write land, and no time pass | A count that is still wrong then fails as before |
+| `threads`: `TestLongWorkOnOneProcessorLetsPacketsIn` | No packet waits for 10 yields | The median packet waits for 2 at most | Go gives no bound on a single wait. Without `awaitPoller` the median is 46,000 |
+| `poller`: `TestNothingIsReadWithinATick` | It waited for the pacer to keep a tick for ten reads | It sets the tick, and puts off the weighing | The same bound. `tick_test.go` tests the pacer's choices |
+| `poller`: `TestAShortReadHidesNothing` | | It blocks `SIGURG` while it reads | The same input and demand |
+| `cloud`: `TestANoticeCountsFromTheCloudsOwnClock` | Up to 250 ms late, by a later reading of the clock | Between the clock's readings before and after | It allows no lateness beyond the call's own length |
+| `transport`: `TestGatheredPolls…`, `TestAPollAndItsAnswerNeedNoConnection…` | A datagram counted as lost after 200 to 400 ms | Never | Every datagram must now arrive |
+| `admin`: `TestRecoverWaitsUntilATwinIsStopped` | The twin was on 127.0.0.1 | On 127.0.0.2 | Nothing else differs |
+| `admin`: the fake nodes | Crashed on a relayed question | Answer it with their description | No assertion has changed |
+| `backup`: the mocks of S3 | All took 300 ms of quiet for a stall | Only `TestAStalledTransferIsRepeated` does | The others have no stall, and now the product's own minute |
+| `traffic`: all | A dial had 1 s | It has 30 s | No test there is about a slow dial |
