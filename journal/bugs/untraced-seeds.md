@@ -103,7 +103,11 @@ Two of those failed:
 
 31400010424 fails in all four. Every machine has a notice, and disks are nearly full. A shard gives up a voter that has a week left, though another of its three voters has 7 s, and so it parks.
 It can drop that voter only for another shard's first copy. But the deadlines of all other shards' last copies are 12 minutes away or more.
-[The terms](../../docs/guarantees.md#terms) allow that trade, and the bound does not. The remedy is in `planner/room.go`: of the shards that could make room, prefer one whose other voters last longest. It was not built.
+[The terms](../../docs/guarantees.md#terms) allow that trade, and the bound does not. The first remedy was to prefer, of the shards that could make room, one whose other voters last longest. It was [built](room-from-the-shard-that-parks-last.patch), and the seed still fails in all four deals.
+Five shards want a first copy on one machine, and nine of the ten that could make room there would park at the same deadline. In the first seeds of a model of such a fleet it did not change the time parked either, so it was left out.
+
+A shard could instead keep its copy until it has gained another, or until the other shard's deadline is near. But after its own deadline it may have only three voters, and none to give. The other shard would then lose its data, where now this one only parks.
+So the trade stays, and the seed stays open. The bound looks only as far as the next two deadlines here, and so does not see what the trade is for.
 
 ## Sweeps with deep pipelines
 
@@ -117,7 +121,9 @@ Each sweep had 700 fresh seeds on the newest code, and no commit had over 2,100.
 | `-feed` | `e65301ee`, `28efe43a` | 1,400 | 2 |
 
 Both failures, 40172800130 and 41486000627, are "a standby that is outrun stays": it was not dropped within 10 s. In the first a takeover came meanwhile, and the new leader had the standby fetch the shard.
-The second was not traced to its end. The guess is that unshipped changes count among the shard's bytes, so the log never outweighs the shard. Both are open.
+Both are mended. A standby goes once its log outweighs the shard, but the shard's size included the changes that await the shipper, and those grow as fast as the log. So the leader's spool kept growing.
+The log is now weighed against the keys alone. Both seeds pass at `e65301ee` with only that fix, and `TestAnOutrunStandbyGoesWhileTheFeedIsBehind` fails without it.
+The cost: while the feed is far behind, a snapshot is larger than the keys, so a new standby of a busy shard is dropped sooner. It is tried again after a minute.
 
 Two storms are close to their limits, so any change of timing can fail them:
 
