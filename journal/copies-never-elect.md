@@ -100,7 +100,9 @@ Witnesses that had died just *before* the stop were named too, which is the like
 Seed 10237 of 0.9 lost a majority within the promise. A leader dropped a silent voter just as a second died and a third lost power. The first returned and committed the step, which left two sure voters of four.
 A step that leaves fewer voters now waits for its new majority to answer. `TestNoSilentVoterIsDroppedWithoutAMuster` plays it.
 
-## Clones that nothing tells apart: no term, and not fixed
+## Clones that nothing tells apart: no term, and at first not fixed
+
+[A later entry](clones-and-the-last-write.md) has the fix, which grew from the second option below.
 
 A row may become a term only if one Valkey does the same, or no copy is left. Half of this one does. While the originals are off, the clones serve old values, as a Valkey does on a snapshot.
 But when the originals return they follow the clones' leaders, and overwrite their last entries. A Valkey's original keeps its file. So the row stays a known issue.

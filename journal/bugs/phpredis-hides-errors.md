@@ -15,6 +15,18 @@ A close fails all other callers on a shared connection, and makes several librar
 A second attempt looked for an error that others read as one, and that this library cannot pass over. It tried one of 300 bytes, a blob error, the codes `OOM` and `EXECABORT`, and an error followed by a close. Each became an empty array.
 The connection's only input was `MULTI`, `INCR` and `EXEC` in plain RESP, as any client sends them. So what is left is to break the promised reply for all unnamed clients, or to let their transactions wait past the hold.
 
+A third attempt read the library's parser, and so could list every way to make it throw. For a pipelined `EXEC` it reads one line, skips the first byte, and takes the rest for a count. It never looks at the type.
+So it throws only if an earlier reply is an error, if the line begins with a positive number, or if the line never comes. A mock server tried each with version 5.3.7:
+
+| Reply | phpredis 5.3.7 | Why it was not taken |
+|---|---|---|
+| `UNKNOWN` for `EXEC`, and also in place of the last `QUEUED`, which has not been sent yet | It throws, and later commands are answered rightly | It would pass our check, and do harm. The source of later versions returns at the first such error, and leaves the reply to `EXEC` unread. Every later command on that connection would get the reply before its own. That was read, and not run, since Debian has only 5.3.7 |
+| An array with `UNKNOWN` for each command | It throws | ioredis then resolves `exec()`, where today it rejects. A caller that does not search the array takes that for success |
+| An error whose code begins with a digit | It waits for more replies, and throws at its read timeout | Programs look for the code `UNKNOWN`. With no timeout it hangs |
+| None, until the outcome is known | It throws at its read timeout | It ends the promise of an answer within the hold, and libraries that time out resend. A connection that wants this can already be `patient` |
+
+So each reply moves the wrong answer to another library or version. The fix belongs in the library: it should check the type of that line.
+
 The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.py`). But there such a transaction has never applied, so this stays open.
 
 **Cost.** None.
