@@ -322,6 +322,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [A queued `EVALSHA` was checked again as an `EVAL`](queued-evalsha-is-checked-as-eval.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
+- [After a move out, `READONLY` said that the cluster follows another server](readonly-blames-a-follow.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
 - [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
 - [Recover failed, or threw rows away, when its survivors had missed splits](recover-after-missed-splits.md)

@@ -7,10 +7,14 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// A shard is shut while it follows another server (package ingest). It then takes no client's write, and its sweep spares keys.
+// A shard is shut while it follows another store, and after its cluster has been cut over to another (package ingest).
+// It then takes no client's write, and its sweep spares keys.
 
-// ErrShut refuses a write to a shut shard.
-const ErrShut resp.Error = "READONLY The cluster is following another server, and takes no writes until that is cut over or abandoned"
+// ShutCode starts the refusal of a shut shard in every release. The rest of its text differs between releases.
+const ShutCode = "READONLY "
+
+// ErrShut refuses a write to a shut shard. It names both causes, since a request knows only that the shard is shut.
+const ErrShut resp.Error = ShutCode + "The cluster takes no writes: either it has been cut over to another store, or it follows one until a cut-over"
 
 // runShutOut runs a client's command in a shut shard, and refuses it if it has changed any row, whatever its flags.
 // A write that would change nothing is refused too, since the source would never learn of it.

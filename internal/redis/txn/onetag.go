@@ -16,7 +16,7 @@ import (
 // echoBytes bounds a value that is repeated to a GET without asking its shard.
 const echoBytes = 4 << 10
 
-var okReply, shutReply = []byte(resp.OK), resp.AppendError(nil, command.ErrShut)
+var okReply, shutPrefix = []byte(resp.OK), []byte("-" + command.ShutCode)
 
 // tagCall is a stream's batch on one tag. The stream's lock guards it.
 type tagCall struct {
@@ -191,7 +191,7 @@ func (t *tagCall) handOut(replies []byte) {
 		case bytes.Equal(reply, okReply):
 			reply = resp.AppendBulk(nil, echo)
 		default: // the SET's error says why the key cannot be read
-			readsAgain = readsAgain || bytes.Equal(reply, shutReply)
+			readsAgain = readsAgain || bytes.HasPrefix(reply, shutPrefix)
 		}
 		if readsAgain && !t.requests[i].Write {
 			t.results = append(t.results, Result{})
