@@ -50,3 +50,33 @@ The cost of keyspace events is now the trial's figure, about two more writes. It
 
 The tutorial and the examples of modelling, streams, backups, exports and a live move out were run on real processes. Every flag, metric and source file that a page names was looked up in `--help` or the code.
 Most rules were only reworded, and not tested again. The risk of this kind of rewrite is a reworded rule that says a little more than the old one: one such sentence about late writes was caught on a second reading.
+
+## A second reader
+
+This is a model-made review, by a model that had written none of the manual. It read the README and nine pages, and no code. It wrote down what happens in a write, a wave and a restart, and then checked that against the code and on real processes.
+Those pages included `architecture.md` and `replication.md`, so this does not show that `concepts.md` alone is enough.
+
+| Account | Right | Wrong, or not found in the pages |
+|---|---|---|
+| A write | Routing, the three synced copies, relaying within zones, the roll call, repeats, and the two errors | Nothing was wrong. But `concepts.md` said that a late leader is always replaced, and only `replication.md` that one which answers stays |
+| A wave | The standby's promotion, the exchange with a silent voter, rescues and parking | It took the handover of leads to be spread over the whole notice, and the diagram to mean seconds. It takes half |
+| One node's restart | The marker, the stop record, admission, copies, and an empty disk | It could not tell what a reboot does, or whether a node that left by `SIGTERM` may start again. It may, and is filled anew |
+| A whole cluster's | An orderly stop, and that five agreeing voters elect | **It believed that four of five voters elect after a wait. They never do.** It also could not tell what `SIGTERM` everywhere does |
+
+The wrong belief came from two sentences. `concepts.md` said "once enough of them are back", and `replication.md` gave a second rule "after a wait" that is only for processes that have run since the founding.
+The right answer could be derived from a row of `guarantees.md`, but no page stated it. Five real nodes were killed, and their markers erased. With four back, all six shards were still unavailable after 80 s. With the fifth they were healthy within 8 s.
+It is what an operator most needs to know after a power cut, so `concepts.md` now has a table of the four ways in which every node can restart.
+
+It could not follow the paragraph on a start without a reboot until it had read `stopwitnesses.go`. That is now a table. The glossary lacked *doubtful*, *witness*, *fenced*, *reverted* and *running time*.
+
+**The rewording.** It compared the reworded pages with their earlier versions. No rule of the protocol had been changed or lost. These had drifted:
+
+- A region that is cut off was said to stop once "it" reaches the bucket. Only its shipper does that, and none may be running.
+- The rescue rules were said to get every write to a survivor "in time", without the need for time and room.
+- A process was said to listen "only on loopback" without a secret. It refuses any other address.
+- A hot key's locks beside a live gateway, `growth on` for an old cluster, and the reason against resharding during an import had gone.
+- "Before the upgrade to this release" would have become false with the next one.
+
+**The examples.** A live import, a live move out, TLS with users and both rotations worked as written, on loopback. The first example of `regions.md` did not: pasted whole, its follower exits at once, since the shipper has yet to create the feed.
+The page now says to wait, and so does `changes.md`. A follower that waited would be kinder, but would also wait in silence on a mistyped place. After that, both cut-overs, the way back and the saved changes worked, against a mock of S3.
+Calling a cut-over off, `rediss://`, `--events` and a Redis cluster as the source were not run.
