@@ -2,6 +2,7 @@ package txn
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -38,6 +39,15 @@ func (e *ending) duesOf(it *item) iter.Seq[*due] {
 	}
 }
 
+// unconfirmed yields the items whose results rest on a run's ending, with their places. Those of earlier rounds are final.
+func (r *run) unconfirmed(yield func(int, *item) bool) {
+	for i := slices.Index(r.items, r.job.items[0]); i < len(r.results); i++ {
+		if !yield(i, r.items[i]) {
+			return
+		}
+	}
+}
+
 // tell hands a run's results to its caller, now or later. No stream's lock may be held.
 func (c *Coordinator) tell(r *run) {
 	e := r.ending
@@ -47,7 +57,7 @@ func (c *Coordinator) tell(r *run) {
 	}
 	w, overdue := &withheld{run: r, until: r.job.settlingDeadline()}, false
 	c.update(func() {
-		for _, it := range r.items[:len(r.results)] {
+		for _, it := range r.unconfirmed {
 			for d := range e.duesOf(it) {
 				if !d.heard && (d.waiting == nil || d.waiting[len(d.waiting)-1] != w) {
 					d.waiting, w.awaited = append(d.waiting, w), w.awaited+1
@@ -95,7 +105,7 @@ func (e *ends) release(w *withheld) {
 		return
 	}
 	var unsure map[*due]bool
-	for i, it := range r.items[:len(r.results)] {
+	for i, it := range r.unconfirmed {
 		sure := true
 		for d := range r.ending.duesOf(it) {
 			sure = sure && d.applied && !unsure[d]
