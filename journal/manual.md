@@ -79,4 +79,5 @@ It could not follow the paragraph on a start without a reboot until it had read 
 
 **The examples.** A live import, a live move out, TLS with users and both rotations worked as written, on loopback. The first example of `regions.md` did not: pasted whole, its follower exits at once, since the shipper has yet to create the feed.
 The page now says to wait, and so does `changes.md`. A follower that waited would be kinder, but would also wait in silence on a mistyped place. After that, both cut-overs, the way back and the saved changes worked, against a mock of S3.
-Calling a cut-over off, `rediss://`, `--events` and a Redis cluster as the source were not run.
+Calling a cut-over off lacked its last step, `--afresh`. On the first cluster, `import --abandon` then warns that keys may lack the source's writes, though it had no source.
+An import over `rediss://` with a user worked. `--events`, `--writes-stopped` and a Redis cluster as the source were not run.
