@@ -40,7 +40,8 @@ A first form took the leader's last write from its own vote. A candidate can win
 
 ## What it costs
 
-`TestTermAnUnsavedWriteHaltsAShardThatAClonedVoterRevived` plays the needless halt. It takes all of these: an unnoticed clone or reverted disk that votes, a start of the whole shard from disks, and the return of that voter's other disk with a write that no voter had.
+`TestTermAnUnsavedWriteHaltsAShardThatAClonedVoterRevived` plays the needless halt. It takes a start of the whole shard from disks, and then the return of a second disk of some listed voter, with a write that is later than any which the shard had at that start.
+That voter was an unnoticed clone or a reverted disk. Or it was an ordinary copy, or had one, and the shard took no write between dropping that one and the start. The record names no seals, since an original that has moved to another machine must still keep its write.
 
 To see how often that comes by chance, a build of the simulation drew mostly twins, old disks and power losses everywhere, and left 95% of twins unsealed. In 867 seeds, with 459 twins, 503 old disks and 2,916 such power losses, no replica disputed an election.
 
