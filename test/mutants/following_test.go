@@ -12,14 +12,16 @@ func TestFollowingMutants(t *testing.T) {
 	const follow, shard, door = "ops/follow", "redis/ingest/following.go", "redis/command/door.go"
 	onRealServers := regexp.MustCompile("AnotherUse|LateFence|SlowCutOver")
 	once := catcher{follow, "^TestEachChangeAppliesOnceThroughKillsAndSplits$", "want"}
+	repeated := catcher{follow, "^TestAChangeWhoseAnswerWasLostAppliesOnce$", "get counter: got"}
+	moved := catcher{follow, "^TestAMovesSourceStaysUntilItsDestinationIsSaved$", `exists source: got ":0`}
 	lifetimes := catcher{follow, "^TestNothingExpiresUntilTheClusterOpens$", "want"}
 	for name, m := range map[string]struct {
 		caughtBy catcher
 		edit     edit
 	}{
-		"a repeated change applies again":         {once, edit{shard, "position <= *reached {\n\t\t\tcontinue", "position < *reached {\n\t\t\tcontinue"}},
+		"a repeated change applies again":         {repeated, edit{shard, "position <= *reached {\n\t\t\tcontinue", "position < *reached {\n\t\t\tcontinue"}},
 		"a child has no pact":                     {once, edit{"redis/command/upkeep.go", "keyspace.PactName, leasesName", "leasesName"}},
-		"a move's source may pass its other half": {once, edit{"ops/follow/across.go", "err = r.flushKey(ctx, []byte(to.name))", "_ = to"}},
+		"a move's source may pass its other half": {moved, edit{"ops/follow/across.go", "err = r.flushKey(ctx, []byte(to.name))", "_ = to"}},
 		"the sweep takes a follower's keys":       {lifetimes, edit{door, "x.Shut && h.Class == keyspace.KeyRows", "false"}},
 		"a follower's keys expire":                {lifetimes, edit{"redis/keyspace/head.go", "if x.Following {", "if false {"}},
 		"a command without the flag changes a shut shard": {catcher{follow, "^TestNoClientChangesARowOfAShutShard$", "want"},

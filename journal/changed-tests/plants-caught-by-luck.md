@@ -1,0 +1,20 @@
+# Can the simulation's tests or the plants fail by chance?
+
+It is model-made.
+
+## Plants
+
+93 plants are caught by tests outside the simulation and the core, many of which use goroutines or real time. CI runs them at the lowest priority on a crowded machine, and each gets one run.
+Each was run four times on four crowded cores, and all but the connection's simulation 25 times more, or for three minutes. None of about 2,300 runs missed its plant.
+
+A catch by luck shows as a number of messages that varies from run to run. Three plants had that:
+
+| Plant | Messages in a run | Now |
+|---|---|---|
+| A repeated change applies again | 1 to 17 | Caught by `TestAChangeWhoseAnswerWasLostAppliesOnce`, which loses one chosen answer |
+| A move's source may pass its other half | 1 or 2 | Caught by `TestAMovesSourceStaysUntilItsDestinationIsSaved`, which holds the destination's write |
+| A restore takes its own keys from before a split for changed | 3 or 4 | Unchanged. It has six cases, and never fell below three |
+
+The first two were caught by `TestEachChangeAppliesOnceThroughKillsAndSplits`, whose kills land wherever the order of goroutines puts them. That test is unchanged.
+
+**Not chosen.** Bearing one miss if two more runs catch the plant was built, and refused by its checker: it is a rerun, and less strict.
