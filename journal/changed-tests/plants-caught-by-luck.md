@@ -18,3 +18,10 @@ A catch by luck shows as a number of messages that varies from run to run. Three
 The first two were caught by `TestEachChangeAppliesOnceThroughKillsAndSplits`, whose kills land wherever the order of goroutines puts them. That test is unchanged.
 
 **Not chosen.** Bearing one miss if two more runs catch the plant was built, and refused by its checker: it is a rerun, and less strict.
+
+## The simulation
+
+Every test of the package was played twice, in two processes and without `-all-seeds`. All 1,230 worlds had the same hash of their frames and faults in both.
+
+Every loop over a map in the simulation, the core and the gateway's connections was listed by its type, and read. Two depended on the order, and are fixed: the choice between two bad blocks that cover one row, and two faults that one test played on one fleet.
+Neither was seen to fail. The simulation reads no wall clock, and draws no seed from one.
