@@ -100,9 +100,7 @@ Witnesses that had died just *before* the stop were named too, which is the like
 Seed 10237 of 0.9 lost a majority within the promise. A leader dropped a silent voter just as a second died and a third lost power. The first returned and committed the step, which left two sure voters of four.
 A step that leaves fewer voters now waits for its new majority to answer. `TestNoSilentVoterIsDroppedWithoutAMuster` plays it.
 
-## Clones that nothing tells apart: no term, and at first not fixed
-
-[A later entry](clones-and-the-last-write.md) has the fix, which grew from the second option below.
+## Clones that nothing tells apart: no term, and not fixed
 
 A row may become a term only if one Valkey does the same, or no copy is left. Half of this one does. While the originals are off, the clones serve old values, as a Valkey does on a snapshot.
 But when the originals return they follow the clones' leaders, and overwrite their last entries. A Valkey's original keeps its file. So the row stays a known issue.
@@ -116,4 +114,4 @@ One original cannot see the difference. After a power loss the commit of a shard
 | Twins compare the batch of the log that each started from | Clones that have restarted since. Every doubtful replica would have to put off a revival until its node knows that it has no twin, which slows each return from a power loss |
 | Hold an overwritten tail back until a majority has compared tails | Nothing, but it is a new round of agreement among replicas that have no leader, and whose ids lead to their twins |
 
-Each of the first three adds a special case and leaves the row. The fourth is the only whole fix. The fault needs clones of a whole cell, on machines with the same DMI id, network card and volume ids, and no `--cloud`.
+Each of the first three adds a special case and leaves the row. The fourth looked like the only whole fix, but [a later attempt](clones-and-the-last-write.md) shows that it is not enough. The fault needs clones of a whole cell, on machines with the same DMI id, network card and volume ids, and no `--cloud`.

@@ -26,7 +26,6 @@ const Format7 Format = 7
 //   - a gateway's roll calls and urges, by which a waiting call replaces its leader
 //   - compressed tables (table.Compressed), on disks and in snapshots
 //   - the questions that gateways ask each other through the planner, and the heaviest keys in reports and the status
-//   - the record of the election in a revival and in its leader's messages, and the last write in a replica's state
 const Format8 Format = 8
 
 // Formats is the range that a release can work in.

@@ -18,10 +18,9 @@ type kinship struct {
 	era, placed cluster.Era
 	// alike were last heard in the same era, and need not be told how it came about.
 	alike []cluster.ReplicaID
-	// rivalled means that it has heard from another history.
-	rivalled bool
-	// overtakenBy is the era of a history that has gone on from the replica's configuration, but from an earlier place in its log.
-	overtakenBy cluster.Era
+	// rivalled means that it has heard from another history. overtaken means that this has gone on from the
+	// replica's configuration, but from an earlier place in its log.
+	rivalled, overtaken bool
 	// passing means that it is to leave this configuration if it leads: see PassBy.
 	passing bool
 	// putOffSince is when it first put off an era, or zero.
@@ -42,13 +41,7 @@ func (k *kinship) sign(r *Replica, m *wire.ShardMessage) {
 	if k.rivalled || (k.era != 0 && (!knows(m.To) || !knows(m.RelayTo))) {
 		m.History = new(r.state.Config.History())
 	}
-	if r.host.Format >= cluster.Format8 {
-		m.OvertakenBy = k.overtakenBy
-	}
-	m.Reviving, m.Elected = false, nil
-	if r.leader != nil {
-		m.Reviving, m.Elected = r.outset.unlisted, r.leader.elected
-	}
+	m.Reviving = r.leader != nil && r.outset.unlisted
 }
 
 // accepts reports whether a replica may act on a message.
@@ -58,13 +51,7 @@ func (k *kinship) accepts(r *Replica, m *wire.ShardMessage) bool {
 	} else if at < 0 && m.Era == k.era && k.era != 0 && r.state.Config.Member(m.From) != nil {
 		k.alike = append(k.alike, m.From)
 	}
-	if m.OvertakenBy != 0 && r.state.Config.History().Has(m.OvertakenBy) {
-		r.haltedUntil = r.now() + ledWithin
-		r.host.haltedUntil = r.haltedUntil
-	}
 	switch {
-	case beliesLeader(r, m):
-		return false
 	case m.Era == k.era:
 		return true
 	case m.History != nil && (r.Meet(*m.History) || k.putsOff(r, m.Era)):
@@ -95,30 +82,17 @@ func (k *kinship) putsOff(r *Replica, era cluster.Era) bool {
 // Meet reports whether what a replica has applied shows a history to be another than its own, and remembers that.
 func (r *Replica) Meet(other cluster.History) (parted bool) {
 	own, k := r.state.Config.History(), &r.kinship
-	contradicted := other.Contradicts(own, r.Applied()) || beliesRevival(r, other)
+	contradicted := other.Contradicts(own, r.Applied())
 	parted = contradicted || own.Parted(other)
-	k.rivalled = k.rivalled || parted
-	if contradicted {
-		k.overtakenBy = other.Era()
-	}
+	k.rivalled, k.overtaken = k.rivalled || parted, k.overtaken || contradicted
 	return parted
 }
 
-// Halts reports whether a shard's requests must go unanswered, since a replica has lately said that it has entries which this history lacks.
-// The planner halts the shard too. But twins share their ids, so its word may go to the other process of a node.
-func (h *Host) Halts(shard cluster.ShardID) bool {
-	if h.now >= h.haltedUntil {
-		return false
-	}
-	r := h.Replica(shard)
-	return r != nil && h.now < r.haltedUntil
-}
-
-// strayHistory is what a replica without a leader tells the planner. One that has applied past another history's revival, or has a write
-// which that revival lacks, has passed the revival by, though it cannot change its configuration to show it.
+// strayHistory is what a replica without a leader tells the planner. One that has applied past another history's revival has
+// passed that by, though it cannot change its configuration to show it.
 func (r *Replica) strayHistory() *cluster.History {
 	h := r.state.Config.History()
-	if r.kinship.overtakenBy != 0 {
+	if r.kinship.overtaken {
 		h.Version++
 	}
 	return &h

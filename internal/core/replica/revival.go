@@ -62,14 +62,9 @@ func noteAdmission(l *leader) {
 
 // listRevival completes a configuration that is about to be proposed.
 func listRevival(r *Replica, next *cluster.Config) {
-	if !r.outset.unlisted {
-		return
+	if r.outset.unlisted {
+		next.Revive(cluster.Revival{Shard: r.shard, At: r.host.date, Index: r.leader.last + 1})
 	}
-	revival := cluster.Revival{Shard: r.shard, At: r.host.date, Index: r.leader.last + 1}
-	if r.leader.elected != nil {
-		revival.Election = completeElection(r.leader)
-	}
-	next.Revive(revival)
 }
 
 // owesChange reports whether a leader changes the configuration only to list a revival, or to pass one by.

@@ -34,9 +34,6 @@ type State struct {
 	Config               cluster.Config
 	Admissions           membership.Admissions `cbor:",omitempty"`
 	Ledger               serve.Ledger
-	// LastWrite and LastWriteTerm name the last applied write, or are zero if that is unknown. They need Format8.
-	LastWrite     uint64 `cbor:",omitempty"`
-	LastWriteTerm uint64 `cbor:",omitempty"`
 	// Splits has the entries that split the shard. Hollow means that the replica has missed its split: see hollow.go.
 	Splits []wire.LogEnd `cbor:",omitempty"`
 	Hollow bool          `cbor:",omitempty"`
