@@ -27,6 +27,9 @@ def story():
     m.cut(copies)
     for name, copy, at in [] if CONTROL else zip(originals, copies, addresses):
         m.node(copy, *m.place[name], at=at, seeds=",".join(addresses + [m.addresses(originals)]))
+    # Until the images have heard each other, they send the operator to the originals' planner.
+    listed = lambda: {machine["addr"] for machine in m.status(seeds=",".join(addresses)).get("machines") or []}
+    need(CONTROL or within(30, lambda: listed() == set(addresses)), "the status never comes from the images")
     expect(CONTROL or not within(25, lambda: m.healthy(seeds=",".join(addresses))), "the images elected by themselves")
     expect(CONTROL or "--trust-copy" in m.spotkv("status", "--seed", ",".join(addresses)).stdout, "the status does not say that they are copies")
     time.sleep(8)
