@@ -249,3 +249,4 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Following splits](following-splits.md)
 - [When a shard splits, and what many small ones cost](when-to-split.md)
 - [Adding cells while serving](added-cells.md)
+- [Counting a shard once during a handover](counting-a-shard-once.md)
