@@ -28,14 +28,14 @@ These are real, of the product as it is, with at most 0.8% really stolen. Times 
 
 **`uneven-busy` misses its target before anything is lost.** Its servers get no more processor time for the repair than they had, so the eight cores are full. The traffic and the provider share them.
 
-**In `uneven-silent` the loss adds a third to a half to the calm's p99,** and its worst second is one of the first three. Those hold the elections, the promotions, and the start of a spell in which one more machine sends 900 ms late.
+**In `uneven-silent` the loss adds 30 to 60% to the calm's p99,** and its worst second is one of the first three. Those hold the elections, the promotions, and the start of a spell in which one more machine sends 900 ms late.
 Many of the slowest traced calls had one voter dead and two others stopped or late. Others waited for a timer that a pause had lengthened: a leader that has just woken hedges after 50 to 200 ms, since its own pause is in all its round trips.
 
 ## The three gaps
 
 | Gap | What happens | Remedy |
 |---|---|---|
-| **Stalls** | Each stall of 30 ms at a gateway begins the wait for a roll call again. A starved gateway so calls next to none: 5 takeovers after a simulated loss, for 84 with all the remedies | A stall excuses the leader only until a much later question has been answered |
+| **Stalls** | Each stall of 30 ms at a gateway begins the wait for a roll call again. A starved gateway so calls next to none: one simulated loss had 5 takeovers, and 83 to 115 with forms of this remedy | A stall excuses the leader only until a much later question has been answered |
 | **Declines** | Voters whose verdict on a dead leader comes first decline the roll, as long leaderless. The others refuse their pre-votes. A write took 367 ms so, where a takeover takes under 40 | Decline only once the leader's term has ended. A running candidate then must not pass its requests on, or they go to the dead leader |
 | **Idle rolls** | A call that goes round a silent leader calls the roll at once, though the voter is about to name the successor. That is ten messages | The voter gets the usual wait first |
 
@@ -101,7 +101,7 @@ On an overloaded box it once lasted 471 ms, at the very moment of the loss. The 
 ## What stands in the way
 
 1. **`uneven-busy` and `cell-storm` need a cheaper operation.** Both fill their cores, or nearly, in the calm, and every quicker reaction costs more of them. Here an operation takes about 1.1 ms.
-2. **`uneven-silent` cannot beat the calm,** which is near its 50 ms already. A pipeline is up to four rounds, each of which needs a running leader and two running followers, of hosts that are stopped a fifth of the time. No timer or fan-out above moved that by more than 7%.
+2. **`uneven-silent` cannot beat the calm,** which is near its 50 ms already. A pipeline is up to four rounds, each of which needs a running leader and two running followers, of hosts that are stopped a fifth of the time. In the simulation no timer or fan-out moved that by more than 7%.
 3. **A gateway cannot tell a dead leader from a starved one** in less time than the starved one takes to answer. Any remedy for the gaps must be timed on real starved processes.
 
 Not tried: calling no roll at all while a cell is congested, which these results suggest. Not traced: the run of `quiet-notice` that had 233 ms with a tenth stolen.
