@@ -174,25 +174,27 @@ func (m *session) peak(readShare float64, pipelined bool) bench.Result {
 		winner   = m.routes[0]
 	)
 	defer func() { m.route = m.routes[0] }()
-	improves := func(n int) bool {
+	// sample keeps the best so far, and reports whether its own run was acceptable.
+	sample := func(n int) bool {
 		if !pipelined && n > mostConnections {
 			return false
 		}
 		r := try(n, m.sample)
-		if !acceptable(r) || r.PerSecond <= best {
-			return false
+		if acceptable(r) && r.PerSecond > best {
+			best, inFlight, winner = r.PerSecond, n, m.route
 		}
-		best, inFlight, winner = r.PerSecond, n, m.route
-		return true
+		return acceptable(r)
 	}
+	// Only the limit ends the search, since throughput may rise again after a dip.
 	for n, misses := fewestInFlight, 0; n <= mostInFlight && misses < 2; n *= 2 {
-		if misses++; improves(n) {
+		misses++
+		if sample(n) {
 			misses = 0
 		}
 	}
-	improves(inFlight * 3 / 2)
+	sample(inFlight * 3 / 2)
 	for _, m.route = range m.routes[1:] {
-		improves(inFlight)
+		sample(inFlight)
 	}
 	for m.route = winner; inFlight >= pipelinedConnections; inFlight = inFlight * 2 / 3 {
 		if r := try(inFlight, m.verify); acceptable(r) {
