@@ -14,7 +14,7 @@ import (
 
 // Each connection counts in one key after another, and reads them in the opposite order. So no key may be ahead of an earlier one.
 func TestCrowdedPipelinesGoTogetherInOrderAndFailAlone(t *testing.T) {
-	const connections, rounds, counters = 8, 40, 6
+	const connections, rounds, counters = 8, 40, 8
 	w := newWorld(t, 16)
 	k := w.keysApart(counters + 1)
 	w.fault = func(call router.Call, _ *wire.Step) (bool, error) {

@@ -1,0 +1,5 @@
+# Pipelines of under 16 that mostly read
+
+It is model-made. [Such pipelines](../the-dip.md) now go in rounds.
+
+`TestCrowdedPipelinesGoTogetherInOrderAndFailAlone` is a test of trains, and demands that some ran. Its pipeline counted in six keys and read them, which is now short. It has eight keys, and so 16 requests. Its checks are the same.
