@@ -35,7 +35,30 @@ Two nodes on one host counted as one, so the machine would have been ended when 
 
 `go test ./scenarios -run Drought -drought 10m`, once: two of six pools were reclaimed and stayed dry for ten minutes, and one of two autoscalers was killed. No write of a steady client failed, and it ended with the on-demand machines that it began with.
 
+## Lost seeds
+
+The Terraform module's seeds are single instances with fixed addresses, in no group. So nothing replaced a dead one, and the module had no on-demand group to fall back on either.
+
+| Option | Verdict |
+|---|---|
+| A group of one for each seed, whose template names its network interface | It would keep the address. But a fleet of release 0.9 would have to give up its seeds to get there, and their termination protection is what keeps a renamed module from destroying everything |
+| The autoscaler stops and starts the instance | It would keep the address too. But that erases a disk that the cluster may need, and takes the right to stop any seed |
+| **An empty on-demand group in each zone, and a stand-in for each seed that is missing** | Chosen. It only adds, and the stand-in goes by the usual rule once the seed is back |
+
+The autoscaler stores nothing, and the cluster forgets a dead machine after ten minutes. So the number of seeds is that of its `--seed`s.
+It counts machines and not addresses: a seed that its own group had replaced, or that is reached through another address, would otherwise get a stand-in for good.
+
+**A stand-in takes the anchors, and not the address.** It also silences `SpotkvOnDemandLost`, so five seeds could have died one by one unnoticed. `SpotkvSeedLost` fires until an operator has replaced the seed.
+
+## A third reading
+
+Another model read the AWS driver against the API's reference and the user guide.
+
+- The library repeated a termination whose answer was lost. AWS does not promise that a repeat leaves the size alone, and a size that is too low costs a machine of its choice. Changes are now sent once, and the next round looks first. Two autoscalers can still both end one machine in the same instant.
+- A machine whose root volume was being replaced counted as missing.
+- AWS may suspend a group whose launches have failed for a day. Its order is then no probe any more, and the pool stays dry until an operator resumes the group. That is not mended.
+- The filter, the paging, a group that is being deleted, the refusal at the minimum and the cooldown are as the driver takes them.
+
 ## Not built
 
-- A driver for Kubernetes.
-- The Terraform module's seeds are single instances with fixed addresses, in no group, so nothing replaces those. The module has no on-demand groups either.
+A driver for Kubernetes.

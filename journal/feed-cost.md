@@ -39,3 +39,6 @@ The calm's is 17% higher, and the peak 21% lower. [Performance](../docs/performa
 
 CPU: in one cluster that was turned off, on, and off again, on shared cores, a request took 751, 767 and 743 µs. With the shipper paused it also took 767, so the rounds cost nothing that shows.
 No function of the feed stood out in the difference of the profiles. What remains is a confirmed read for each shard and second, at about 40 µs, and longer entries. One request for each node, with one round for all its shards, would save the first.
+
+A profile of the shipper, at 1,200 shards and 1,800 requests a second, had 630 ms in 15 s and no cheap gain. The scheduler and allocation took 16% each, receiving 14% and compression 6%.
+Another 11% or more answered the benchmark itself, which reads the shipper's metrics ten times a second. That is under half a point of the 7%.

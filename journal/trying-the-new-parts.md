@@ -14,7 +14,7 @@ A model that wrote none of these parts read each for a likely break, and tried t
 | Marks, second version | Gateways of 0.9 failed transactions once the format had risen | The check passed, since the errors were truthful. They showed only in its count of errors by text |
 | `changes` | A reader that was seconds behind failed for good when its first base was pruned | The checkpoint named the base for an hour |
 | The same | It passed on its command's exit code, and a repeated file could be longer under the same name | Following the manual, and reading |
-| `status` | It counts some shards twice while they move to an added cell: 27 for 21 | A line that a check printed in passing. It is open |
+| `status` | It counts some shards twice while they move to an added cell: 27 for 21 | A line that a check printed in passing. [It is mended](counting-a-shard-once.md) |
 
 ## Guesses that were wrong
 
