@@ -22,5 +22,17 @@ But with `OVERFLOW SAT`, Valkey sets a signed field to its *greatest* value when
 
 ## Speed
 
-`bench/beside-valkey` has the figures, in [the manual](../docs/performance.md). The worst gap is a change of one bit in a large bitmap, which writes the whole string to six copies: about a hundred times slower than Valkey at 1 MiB. It was not mended.
+One run of `bench/beside-valkey` on a quiet host, in requests a second from 16 connections. Valkey syncs each write, to one copy.
+
+| Command | spotkv, small; large | Valkey |
+|---|--:|--:|
+| `GETBIT`, of 128 bytes; 1 MiB | 18,100; 17,600 | 69,400; 75,000 |
+| `BITCOUNT` | 20,300; 4,800 | 57,500; 23,100 |
+| `BITFIELD INCRBY` | 9,700; 240 | 18,100; 16,700 |
+| `PFADD` of a known element, among 10; 50,000 | 8,700; 9,000 | 64,500; 62,100 |
+| `PFCOUNT` | 17,400; 12,000 | 64,500; 64,100 |
+| `PFMERGE` across tags | 1,900; 1,400 | 15,900; 16,400 |
+| `SORT_RO` of 10; 5,000 | 16,600; 560 | 68,500; 1,000 |
+
+The worst gap is a change of one bit in a large bitmap, which writes the whole string to six copies: about seventy times slower than Valkey at 1 MiB. It was not mended.
 A read of one bit does not slow down with the size, since the row is not copied.

@@ -76,6 +76,23 @@ The planner allowed 1.25 changes under way for each machine, however many replic
 Reading found another: a node gave its workers 16 cold jobs in a step, so 1,600 a second with steps of 10 ms. It now gives them up to 128, by its memory. The gain was not measured.
 With `memory_mb: 320`, nodes of 5,000 replicas were at their limit and loaded very slowly, so the scenario has 512.
 
+### On a host of its own
+
+All 14 nodes and three gateways shared 32 cores and one disk. The scenario gives each process two processors and each node 512 MB, and its limit on the p99 is 50 ms. **No run met that.**
+
+| Processors, memory | Rate | Runs | Stolen | Calm p99 of reads; writes, ms | Worst 10 s | Refused |
+|---|--:|--:|--:|--:|--:|--:|
+| 2, 512 MB | 27,000 | 3 | 2 to 11% | Up to 1,200; 1,300 | 1,100 to 1,600, by 5 s | Up to half, and some before the wave |
+| 2, 512 MB | 13,500 | 1 | 0.1% | 35; 47 | 58; 77 | 0 |
+| 4, 512 MB | 27,000 | 1 | 0.3% | 48; 63 | 69; 88 | 0 |
+| 4, 2 GB | 27,000 | 1 | 0.3% | 31; 42 | 44; 61 | 0 |
+
+The first three runs were cut off after the wave, so they judged no answers. The others had no error, wrong answer or lost write, and five voters again after 5.5 s.
+An operation took 660 to 940 µs of CPU. At the full rate a node needs 1.3 to 1.7 cores in the calm and more in the wave, so two processors are too few. With 2 GB the data is no longer far above the caches.
+What else stands in the way: at 2 GB the nodes waited for a processor 45% of the time, and synced their logs 54% of it. In one node's profile a third was system calls, and nothing that walks the replicas stood out.
+
+`dense-rebuild.yaml` held all its limits twice. Standbys were back after 9.5 and 25.5 s, and the worst p99 was 1.06 to 1.12 times the calm's.
+
 ## Tests that pass by their seed
 
 A slower sweep changed the order of moves in small cells, and `TestAScatteredCellGainsTeamsAndAnchors` failed: one shard was left away from a seat, where it needs two moves at once.

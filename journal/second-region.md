@@ -40,6 +40,9 @@ The aim is 180,000 changes of 1 KiB a second through one follower. `BenchmarkFol
 The two changes were not measured apart. Into a real cluster of six nodes on one host, the first version wrote 49,000 to 79,000 a second, with 22 µs each in the follower and 86 to 111 in the cluster.
 Clients wrote 45,000 to 50,000 a second into such a cluster on ten cores. So that cluster is the limit, and the work is not divided. No cluster that takes 180,000 was tried.
 
+**A larger cluster did not bear that out.** With `bench/feed region --nodes 24 --shards 512 --seconds 8` on 32 quiet cores, two runs gave 57,000 and 97,000 a second. The follower used about 1.5 cores and the cluster 9, so neither lacked processors.
+The cause was not traced. The guesses are the one disk that all nodes sync to, and that each segment waits for its slowest shard. So the aim is shown only against shards that keep nothing.
+
 ## What is left
 
 A base passes through the follower, and starts over after a kill. For terabytes the nodes should load it, as they do in a restore, and a gap should reload only its own hashes.
