@@ -31,10 +31,8 @@ func TestASoundedClientIsHeardOrLost(t *testing.T) {
 			t.Fatal("its kernel was never asked")
 		}
 	}
-	onSocket(client, func(fd int) {
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	})
+	// No packet has so high a TTL, so the client's kernel drops them all.
+	onSocket(client, func(fd int) { err = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255) })
 	if err != nil {
 		t.Fatal(err)
 	}
