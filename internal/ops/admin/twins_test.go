@@ -51,10 +51,14 @@ func TestRecoverWaitsUntilATwinIsStopped(t *testing.T) {
 	f := newFleet(t, twoCells, 3, 4, 5)
 	var twin *transport.Transport
 	var err error
+	// It keeps its port once it has stopped. Another test's node could otherwise get that, and answer as the twin.
+	stopped := false
 	f.change(func() {
-		// On the host of the other tests' nodes, one of those could get its port once it has stopped, and answer as the twin.
-		twin, err = transport.Listen("127.0.0.2:0", transport.Options{}, func(in *wire.Frame) {
+		twin, err = transport.Listen("127.0.0.1:0", transport.Options{}, func(in *wire.Frame) {
 			f.change(func() {
+				if stopped {
+					return
+				}
 				reply := &wire.Inspection{Replicas: []wire.ReplicaFacts{{Replica: 1, Config: voters(5)}}}
 				twin.Send(cluster.Contact{ID: in.From}, &wire.Frame{Header: wire.Header{Cluster: f.spec.ID, From: 1, To: in.From}, Control: []wire.Control{reply}})
 			})
@@ -63,10 +67,11 @@ func TestRecoverWaitsUntilATwinIsStopped(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer twin.Close()
 	f.change(func() { f.twins = map[cluster.NodeID]string{1: twin.Addr().String()} })
 	options := RecoverOptions{AreOff: true, AllSilent: true, AcceptDataLoss: true}
 	_, err = f.Recover(t.Context(), options)
-	twin.Close()
+	f.change(func() { stopped = true })
 	wantError(t, err, "keep the one at "+f.machines[0].Addr+", stop the one at "+twin.Addr().String())
 	wantError(t, err, "up to entry 1 of term 0")
 	f.change(func() {
