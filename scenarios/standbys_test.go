@@ -50,7 +50,8 @@ func (s *simulation) metric(name string) (sum float64) {
 	return sum
 }
 
-// With anchors, five pools are enough for standbys, so some are rebuilt before the replacements come.
+// With anchors, five pools are enough for standbys, and with so little data the planner awaits no replacement.
+// So a second pool goes too. The standbys can then come back only on the replacements.
 func TestStandbysTakeOverAndReplacementsTakeTheStandbys(t *testing.T) {
 	s := up(t, workDir(t), "--nodes", "12", "--replace-after", "1s")
 	for n := range 50 {
@@ -70,7 +71,10 @@ func TestStandbysTakeOverAndReplacementsTakeTheStandbys(t *testing.T) {
 		t.Errorf("five voters are back after %d bytes moved, and %s", received(after)-received(before), after.StandbysText())
 	}
 
+	s.do("reclaim", "--pool", "pool-2", "--notice", "10m")
+	s.statusOnce("four pools are left", func(status *admin.Status) bool { return status.Pools[1].Staying == 0 })
 	s.do("reclaim", "--pool", "pool-1", "--notice", "0s")
+	s.do("reclaim", "--pool", "pool-2", "--notice", "0s")
 	s.statusOnce("the standbys are back, and the replacements have their share", func(rebuilt *admin.Status) bool {
 		replicas := 0
 		for _, m := range rebuilt.Machines {
