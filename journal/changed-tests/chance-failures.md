@@ -16,7 +16,9 @@
 | `poller`: `TestAShortReadHidesNothing` | | It blocks `SIGURG` while it reads | The same input and demand |
 | `cloud`: `TestANoticeCountsFromTheCloudsOwnClock` | Up to 250 ms late, by a later reading of the clock | Between the clock's readings before and after | It allows no lateness beyond the call's own length |
 | `transport`: `TestGatheredPolls…`, `TestAPollAndItsAnswerNeedNoConnection…` | A datagram counted as lost after 200 to 400 ms | Never | Every datagram must now arrive |
-| `admin`: `TestRecoverWaitsUntilATwinIsStopped` | The twin was on 127.0.0.1 | On 127.0.0.2 | Nothing else differs |
+| `admin`: `TestRecoverWaitsUntilATwinIsStopped` | The twin closed its port | It keeps the port, and stops answering | `recover` goes by the lack of an answer either way |
+| `gateway`: the tests of `slowreader_test.go` | Calls ended at one instant | A nanosecond apart | The same steps and limits |
+| `scenarios`: `TestStandbysTakeOverAndReplacementsTakeTheStandbys` | The replacements raced the survivors for the standbys | A second pool goes and is replaced, so only replacements can take them | Every step and bound stays. That the planner prefers a replacement to a survivor is left to its model's tests |
 | `admin`: the fake nodes | Crashed on a relayed question | Answer it with their description | No assertion has changed |
 | `backup`: the mocks of S3 | All took 300 ms of quiet for a stall | Only `TestAStalledTransferIsRepeated` does | The others have no stall, and now the product's own minute |
 | `traffic`: all | A dial had 1 s | It has 30 s | No test there is about a slow dial |
