@@ -97,6 +97,7 @@ I had expected the gradual rule to win. It failed because a pipeline in rounds m
 
 Depth 16 got worse. The likely cause is that some such pipelines fit in four rounds, and each of those rounds then waits for the locks of the others' trains.
 So a pipeline of over eight requests is now a train whatever its shape, as it was in 0.9. That was not timed again, and neither were depths from 5 to 8, which mix the two ways.
+[Later work](the-dip.md) timed them, and moved the bound.
 
 **What stands between deep pipelines and three times etcd** is the last rows: trains on a shared key take turns, so four gateways serve half of what one does. The marks in the log are not built.
 

@@ -52,6 +52,20 @@ In the simulation, with 12 gateways and up to 16 requests, the p99 on uneven hos
 
 The change also showed [a bug](bugs/unconfirmed-train-failed-earlier-rounds.md).
 
+## The comparison
+
+`bench/compare --quick` at `4453d45e`, three rounds in turn on one machine. The host stole 0.6, 0.3 and 0.05% of spotkv's. The peers' writes were not run, for lack of time.
+
+| | 70% reads (the depth) | All writes (the depth) |
+|---|---|---|
+| spotkv, 44 shards | 48 (24), 93 (85), 131 (128) | 76 (64), 55 (42), 65 (64) |
+| spotkv, 256 shards | 54 (48), 49 (42), 33 (32) | 15 (14), 28 (24), 15 (10) |
+| etcd | 61, 57, 73 | |
+| Valkey | 481, 445, 426 | |
+
+**The target of three times etcd is missed:** the medians are 1.5 and 0.8 times. The rise from 26 to 49 on 256 shards is the search's, since those depths are trains as before.
+Writes on 256 shards had a median of 23 [earlier](cost-at-the-peak.md#the-comparison), and 70% reads on 44 had 111. Neither way has changed, and the ranges overlap. I did not trace why rounds differ so much.
+
 ## The jam: traced, and not changed
 
 `TestTheTailOfPipelines` has the load: pipelines of up to 64 on uneven hosts, here with 4, 12 or 64 gateways. In the worst seed of four gateways, pipelines took 1.2 to 2.7 s for four seconds after the guard began.
