@@ -52,10 +52,14 @@ func (g *Generator) readBack(ctx context.Context) {
 
 // sweep reads or writes all keys in pipelined batches, and calls succeeded
 // under the lock. A failed request is followed by a new one, recorded apart,
-// until nothing has succeeded for too long. It returns how many keys it missed.
+// until the context's deadline or, with none, until nothing has succeeded for too long. It returns how many keys it missed.
 func (g *Generator) sweep(ctx context.Context, kind check.Kind, skip func(keyID) bool, succeeded func(request, answer)) (missed int, why error) {
 	sweep := &loadgen.Sweep{
 		Keys: int(g.keys.all), Batch: min(max(batchBytes/max(g.cfg.ValueBytes, g.cfg.ArchiveBytes), 1), batchKeys), Patience: g.patience,
+	}
+	deadline, timed := ctx.Deadline()
+	if timed {
+		sweep.Patience = time.Until(deadline)
 	}
 	g.sweeping.Store(sweep)
 	var sweepers []loadgen.Sweeper

@@ -249,6 +249,26 @@ func TestUnreadKeysAreReported(t *testing.T) {
 	}
 }
 
+func TestLoadingGoesOnUntilItsDeadline(t *testing.T) {
+	var writes atomic.Int64
+	server := fakeredis.Start(t, "", func(command []string, apply applyFunc) []byte {
+		if command[0] == "SET" && writes.Add(1) <= 400 {
+			return []byte(notApplied)
+		}
+		return apply(command...)
+	})
+	g, err := New(testConfig(server))
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.dialTimeout, g.patience = time.Hour, 0
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	if err := g.Preload(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestWrongPassword(t *testing.T) {
 	cfg := testConfig(fakeredis.Start(t, "secret", nil))
 	cfg.Password = "other"
