@@ -33,3 +33,10 @@ A model that did not write these changes read the commits up to `8d0ed91e`. No l
 | `TestLongWorkOnOneProcessorLetsPacketsIn` | A bound on every wait. Half of the packets could now wait for any time |
 | `TestFailuresSayWhatMayHaveHappened`, `TestEachCommandOfABatchFailsAlone` | The reply to a command that races the release of a failed one's locks. It may be `UNKNOWN`, which is true but says less |
 | `TestAShortReadHidesNothing` | A read at urgent data while Go preempts the thread. The product does not block that signal, so the case that the test now avoids may still hold up such a connection |
+
+Three later rows were read too. The twin's is as strict. The other two keep every bound, but play less:
+
+| Test | What it no longer shows |
+|---|---|
+| The tests of `slowreader_test.go` | The limit on memory when replies arrive on several threads at once. Each may then find the same room |
+| `TestStandbysTakeOverAndReplacementsTakeTheStandbys` | That replacements get the standbys while survivors could take them too. With so little data they did not, in 4 runs of 53 |
