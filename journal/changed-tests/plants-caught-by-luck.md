@@ -25,3 +25,9 @@ Every test of the package was played twice, in two processes and without `-all-s
 
 Every loop over a map in the simulation, the core and the gateway's connections was listed by its type, and read. Two depended on the order, and are fixed: the choice between two bad blocks that cover one row, and two faults that one test played on one fleet.
 Neither was seen to fail. The simulation reads no wall clock, and draws no seed from one.
+
+## A plant that one seed caught
+
+"A write that waits as a read does" was caught by a single plain seed of the connection's simulation. When more pipelines went in rounds, that seed took another course, and the plant survived.
+`TestALoneWriteFailsWithinItsHold` now catches it, by the same limit and message. The simulation and its check are unchanged.
+Its other plants had at least three seeds each before that change. The two with only three are "a line that outlasts its seats" and "an ordinary write that is repeated beside a patient one".

@@ -15,7 +15,6 @@ var connectionMutants = []struct {
 	{"a failure that bans nothing", "behind a failed one", edit{"redis/conn/pipeline.go", "o.write && o.refusal == nil", "false"}},
 	{"a ban that spares what is queued", "behind a failed one", edit{"redis/conn/bans.go", "!p.bans.spreading", "true"}},
 	{"a lone read that does not wait", "a lone read has failed", edit{"redis/conn/patience.go", "|| !o.mayRepeat(err)", "|| true"}},
-	{"a write that waits as a read does", "outlasted its hold", edit{"redis/conn/handle.go", "o.mayWait = !o.write", "o.mayWait = true"}},
 	{"a line that outlasts its seats", "left after the end", edit{"redis/conn/waitingroom.go", "delete(w.lines, l.shard)", "_ = l"}},
 }
 
@@ -27,6 +26,12 @@ func TestConnectionMutants(t *testing.T) {
 			catcher{"redis/conn", "^TestSimulation$/plain", m.prints}.catch(t, m.edit)
 		})
 	}
+}
+
+// Too few seeds of the simulation show this bug.
+func TestWaitingWriteMutant(t *testing.T) {
+	t.Parallel()
+	catcher{"redis/conn", "^TestALoneWriteFailsWithinItsHold$", "outlasted its hold"}.catch(t, edit{"redis/conn/handle.go", "o.mayWait = !o.write", "o.mayWait = true"})
 }
 
 func TestWorkerMutants(t *testing.T) {
