@@ -21,6 +21,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Writes that were given up](given-up-writes.md)
 - [Going round a cut](forwarding.md)
 - [A copy of a disk never elects](copies-never-elect.md)
+- [Clones and their originals' last write: a fix that was taken back](clones-and-the-last-write.md)
 - [Recovering from a damaged copy](recovering-from-a-damaged-copy.md)
 
 ## Waves and placement
@@ -100,6 +101,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A transaction's hot key goes last](hot-key-goes-last.md)
 - [Bitmaps, HyperLogLogs and SORT](bitmaps-counts-and-sort.md)
 - [Long pipelines by marks in the log, which were not kept](marks.md)
+- [The dip between rounds and trains, and the jam](the-dip.md)
 
 ## Storage
 
@@ -148,6 +150,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Where the time goes, in the full fleet and in one cell](where-the-time-goes.md)
 - [Work for each replica](many-replicas.md)
 - [One cell, with the builds in turn](a-cell-in-turn.md)
+- [Takeovers on starved hosts](takeovers-when-starved.md)
+- [The last runs of a cell and of the fleet](the-last-runs.md)
 - [The cost of an operation](cost-at-the-peak.md)
 
 ## Operating
