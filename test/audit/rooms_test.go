@@ -61,6 +61,13 @@ var deepRooms = []room{
 	{clients: 6, keys: 8, beat: 80 * time.Millisecond, writeShare: 0.3, wideShare: 0.04, depth: 48},
 }
 
+// These send the longest pipelines that go in rounds: up to 15 commands, of which about half read, with transactions among them.
+var middlingRooms = []room{
+	{clients: 4, keys: 4, beat: 40 * time.Millisecond, writeShare: 0.4, wideShare: 0.1, depth: 15},
+	{clients: 6, keys: 12, beat: 60 * time.Millisecond, writeShare: 0.5, depth: 15},
+	{clients: 3, keys: 30, beat: 40 * time.Millisecond, writeShare: 0.25, wideShare: 0.2, depth: 17},
+}
+
 // roomKeys are the keys that a room uses for a while.
 type roomKeys struct {
 	prefix string

@@ -130,6 +130,9 @@ func TestShortPipelines(t *testing.T) {
 // The same with pipelines of up to 200 commands, on a few hot keys and on many.
 func TestDeepPipelines(t *testing.T) { pipelinesAmidFaults(t, deepRooms) }
 
+// The same with pipelines on either side of the length at which they stop going in rounds.
+func TestMiddlingPipelines(t *testing.T) { pipelinesAmidFaults(t, middlingRooms) }
+
 func roundsOfFaults() int {
 	rounds, _ := strconv.Atoi(os.Getenv("SPOTKV_AUDIT_ROUNDS"))
 	return max(rounds, 1)
