@@ -52,5 +52,5 @@ CI's stages `audit`, `upgrade`, `faults`, `clients`, `deploy` and `scenarios` pa
 
 - The promise of steadiness, and every figure of speed or memory. The audit's tests of latency, overload, full disks and standbys' rebuilds did not run.
 - Separate machines, real clouds, and clusters of over about 25 nodes. All processes shared one kernel and one clock, but in the checks of `clocks`.
-- The checks of `open.txt` and `terms.txt`, the check `memory`, and three of the subject `loads`: `features_across_splits`, `refused_write_lands_behind_the_next` and `shrunk_cell_expires_late`.
-- Most fault checks ran before the last two changes, which are both in how a gateway divides and confirms pipelines. Those of `pipelines` and `transactions` are among them.
+- The checks of `open.txt` and `terms.txt`, and the check `memory`.
+- Most fault checks ran before the last two changes, which are both in how a gateway divides and confirms pipelines. Those of `pipelines` and `loads` ran at `4453d45e`, and all held but `slow_commands_in_a_pipeline`. Most of `transactions` did not run again.
