@@ -131,3 +131,16 @@ Two storms are close to their limits, so any change of timing can fail them:
 |---|---|---|
 | `pause` | The longest stall was 3.1 to 4.0 s on ten seeds, against 4 s | The box wakes after 2 s, and the cell is then overloaded for 2 s more. The longest waits are for shards with most of their voters in that box |
 | `starved-boxes`, seed 6 | The reads' p99 was 37.9 ms against 36.9. Five other seeds used 30 to 70% of their limits | Its false verdicts go on for 3 s, and the check allows 2. Later slow reads come in bursts, half of them on shards with no starved voter |
+
+## The sweep of `4453d45e`
+
+That commit has this release's last change of code. It played 16,480 plain seeds in a row from 354049282080, until time ran out. So still no commit has passed 30,000.
+Three failed. None lost a write or gave a wrong answer. All are open, and the judge is unchanged.
+
+| Seed | What failed | Cause |
+|---|---|---|
+| 354049282150 | A shard has no leader | Every machine restarted at another's address, and a quarter of a second later most of an added cell was reclaimed, on notices of 1.4 s. All voters then stay in doubt. It looks like [the wait for a lost cell](orderly-reboot-waits-for-others.md), which the judge excuses only after a loss without notice. It was not replayed with a recovery |
+| 354049285436 | A rebuild was refused: the replica has changed | The shard elected a leader by itself, 55 ms before the order came. The node was right to refuse. The simulation's operator takes that for a failure, where a real one would inspect again |
+| 354049292903 | A machine was singled out though all were slow | All six were cut to 5% of a processor. A second later the story's leader had a round trip of 32 ms against its neighbours' 12, and said that it was slow. Not traced further |
+
+Earlier commits of the same day passed 3,600 seeds with no failure, of which 450 had `-upgrade` and 150 `-deep`.
