@@ -36,3 +36,10 @@ The stages on real clusters still need the machine to themselves. At a load of 3
 CI ran 22 of about 620 fault checks. 268 that need no library, firewall or long wait were timed on a busy machine, and about 130 took under 14 s.
 Of those, 36 were added whose verdicts compare values, and no durations. Together they take about 170 s, or about 22 s at eight at a time. All 58 held at a load of 64 on 32 cores.
 No check of `network` is short, or free of the clock. The job libraries are installed only by the `clients` stage, which runs `workers_go_on`.
+
+## The audit has the machine to itself
+
+The audit's eight clusters ran beside six of the small scenarios, which kept the machine 70 to 90% busy even on a quiet host. In one run the host took 45 to 63% of the processors for four minutes.
+`TestPollsByUDP` then failed: shards had no leader for over 2.5 s, and requests failed where it allows none to. No answer was wrong. That is the [known weakness on starved hosts](takeovers-when-starved.md), and it is not mended.
+
+No test was changed. The audit now runs after the small scenarios, and not beside them, which takes about three minutes more. [The search for other chance failures](chance-failures.md) has its own entry.
