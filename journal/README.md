@@ -202,6 +202,8 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Making one machine slow from outside it](slow-machines-in-the-provider.md)
 - [Changed tests: a second reading](changed-tests.md)
 - [CI in ten minutes](ci.md)
+- [Tests that fail by chance](chance-failures.md)
+- [The last check of the promises after 0.9](final-check-after-0.9.md)
 - [A bound says which losses were needless](needless-losses.md)
 - [Planted bugs share one build](planting-in-one-build.md)
 - [An attempt to lose data in waves](waves-review.md)
