@@ -36,7 +36,11 @@ func main() {
 	flag.DurationVar(&trace.Since, "since", 0, "with -trace: start at this simulated time")
 	flag.BoolVar(&options.PromisesOnly, "promises", false, "check only the promises, not the replicas' inner workings")
 	flag.Uint64Var(&options.Timing, "timing", 0, "play the same faults with another deal of the delays")
-	flag.BoolVar(&options.Upgrade, "upgrade", false, "begin on the last release's format, and end the upgrade among the faults")
+	flag.BoolVar(&options.Upgrade, "upgrade", false, "begin on an earlier release's format, and end the upgrade among the faults")
+	flag.Func("old-format", "with -upgrade, begin on this `format`, and not on the one that the seed picks", func(text string) error {
+		_, err := fmt.Sscan(text, &options.OldFormat)
+		return err
+	})
 	flag.BoolVar(&options.Feed, "feed", false, "ship the feed of changes meanwhile, and rebuild every shard from it")
 	flag.BoolVar(&options.Deep, "deep", false, "send long pipelines on shared keys, and judge the order of all their writes")
 	step := flag.Uint64("step", 1, "run every so many seeds: 8 from seed 8 gives only sieges")

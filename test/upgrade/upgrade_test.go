@@ -34,6 +34,7 @@ const (
 	thisTree  = "../.."
 	release08 = "921070433052c1959e4067b71b175b28b2cb253d"
 	release09 = "0165adb7afe51b68dab0694423c6b0d559915141"
+	release10 = "1519233873fa2f24bbd9b19aaab3df09c28e23a5"
 	// mixedFor is several times what the cluster's format takes to rise.
 	mixedFor = 12 * time.Second
 )
@@ -46,16 +47,21 @@ func TestTheReleasesCompile(t *testing.T) {
 	f := &fleet{T: t, dir: t.TempDir()}
 	f.buildReleased(tooOld, release08)
 	f.buildReleased(older, release09)
+	f.buildReleased(older, release10)
 	f.build(newer, thisTree, "-overlay", overlay.Write(t, later))
 }
 
-func TestUpgradeFromTheLastRelease(t *testing.T) {
+func TestUpgradeFromTheOldestRelease(t *testing.T) { upgradeFrom(t, release09, cluster.Format7) }
+
+func TestUpgradeFromTheLastRelease(t *testing.T) { upgradeFrom(t, release10, cluster.Format8) }
+
+func upgradeFrom(t *testing.T, commit string, format cluster.Format) {
 	t.Parallel()
 	f := newFleet(t)
-	f.buildReleased(older, release09)
+	f.buildReleased(older, commit)
 	f.olderIsReleased = true
 	f.build(newer, thisTree)
-	f.upgradeUnderLoad(cluster.BuildFormats.Oldest, cluster.BuildFormats.Newest)
+	f.upgradeUnderLoad(format, cluster.BuildFormats.Newest)
 }
 
 // buildReleased compiles a commit.

@@ -28,6 +28,11 @@ const Format7 Format = 7
 //   - the questions that gateways ask each other through the planner, and the heaviest keys in reports and the status
 const Format8 Format = 8
 
+// Format9 is the first format that release 0.10 (15192338) does not read. Format8 is that release's. These wait behind it:
+//
+//   - a planner's retirement of a machine
+const Format9 Format = 9
+
 // Formats is the range that a release can work in.
 type Formats struct {
 	Oldest Format `json:"oldest"`
@@ -35,7 +40,7 @@ type Formats struct {
 }
 
 // BuildFormats is this release's range.
-var BuildFormats = Formats{Oldest: Format7, Newest: Format8}
+var BuildFormats = Formats{Oldest: Format7, Newest: Format9}
 
 // A cluster moves to a format in two steps. When every cell can read it, each
 // cell requires it, which turns older machines away. When every cell requires it,

@@ -1,18 +1,21 @@
 package detsim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
-// With Options.Upgrade one founder reads only the last release's format, so the whole cluster keeps to that.
+// With Options.Upgrade one founder reads only an earlier release's format, so the whole cluster keeps to that.
 // Its next start ends the upgrade. Every node runs this build's code, so only test/upgrade meets the old program.
 
 const upgradeEnds = "fault: the last old node restarts on the new release"
 
 type upgrade struct {
 	wanted bool
+	// from is Options.OldFormat.
+	from cluster.Format
 	// last is the founder that runs as the old release until it restarts.
 	last *machine
 }
@@ -25,7 +28,7 @@ func (w *world) addFounders(fleet []cluster.Machine) {
 	}
 	for i, facts := range fleet {
 		if i == old {
-			facts.Formats = cluster.Formats{Oldest: cluster.BuildFormats.Oldest, Newest: cluster.BuildFormats.Oldest}
+			facts.Formats = cluster.Formats{Oldest: cluster.BuildFormats.Oldest, Newest: w.oldFormat()}
 		}
 		w.addMachine(facts)
 		if i == old {
@@ -33,6 +36,12 @@ func (w *world) addFounders(fleet []cluster.Machine) {
 			w.upgrade.last.facts.Formats = cluster.BuildFormats
 		}
 	}
+}
+
+// oldFormat returns the newest format that the old founder reads. Seeds take the earlier releases in turn.
+func (w *world) oldFormat() cluster.Format {
+	earlier := uint64(cluster.BuildFormats.Newest - cluster.BuildFormats.Oldest)
+	return cmp.Or(w.upgrade.from, cluster.BuildFormats.Oldest+cluster.Format(w.runSeed%earlier))
 }
 
 // scheduleUpgrade restarts that founder at some moment of the random faults, unless that would go past the promise.
