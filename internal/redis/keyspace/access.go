@@ -45,6 +45,8 @@ type Access struct {
 	Work int
 	// Held is about the bytes that the running command keeps in memory, beside Out and Tx.
 	Held int
+	// kept is the same for what stays in memory until the request ends.
+	kept int
 	// Refused is the limit that the request has passed. Undo does not clear it.
 	Refused error
 	// Admitted means that the request finishes what has been confirmed already, so that no limit may refuse it.
@@ -73,7 +75,11 @@ func (x *Access) Begin(c *eval.Call) {
 	x.nodes.recall(0)
 	x.ForgetTouches(0)
 	x.editBytes = 0
+	x.kept = 0
 }
+
+// Keep counts bytes that stay in memory until the request ends. The caller asks Exceeded before it makes many.
+func (x *Access) Keep(bytes int) { x.kept += bytes }
 
 // Loan is the memory that a request held at some point.
 type Loan struct{ held, nodes int }
@@ -111,7 +117,7 @@ func (x *Access) Exceeded() error {
 }
 
 // memory is about the bytes that the request holds.
-func (x *Access) memory() int { return x.Held + len(x.Out) + x.Tx.Memory() }
+func (x *Access) memory() int { return x.Held + x.kept + len(x.Out) + x.Tx.Memory() }
 
 // OverLimit says which limit on a whole request has been passed.
 func (x *Access) OverLimit() error {
