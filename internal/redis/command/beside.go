@@ -61,6 +61,7 @@ func runBeside(x *Request, args Args) error {
 	for i := range m.shards {
 		m.shards[i].stamp = pendingStamp
 	}
+	m.keep = x.Keep
 	m.here, m.standIns, m.echoes = here, allowance/standInBytes, echoes
 	lookups := min(allowance, lookupBytes)
 	return m.compute(x, write, replyLimit, args[4], func() []byte {
@@ -75,15 +76,21 @@ func runBeside(x *Request, args Args) error {
 }
 
 // gaps returns the keys that a run has missed, the first other row of each shard, and about some bytes of further lookups.
+// It stops once their names would fill an image.
 func (m *image) gaps(room int) (gaps []Gap) {
 	lacking := map[uint64]bool{}
+	names := 0
 	for _, miss := range m.misses {
+		if names > MaxComputedBytes {
+			break
+		}
 		g, first := Gap{Span: rows.Span{Lo: miss.Lo}, By: miss.by}, m.shardOf(keyspace.RowHash(miss.Lo)).first
 		if !g.IsKey() && miss.scanned < 0 && room > 0 {
 			g.Hi, room = miss.Hi, room-len(miss.Lo)-len(miss.Hi)
 		}
 		if g.IsKey() || g.IsLookup() || !lacking[first] {
 			gaps, lacking[first] = append(gaps, g), lacking[first] || !g.IsKey()
+			names += len(g.Lo)
 		}
 	}
 	return gaps

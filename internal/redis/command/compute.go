@@ -122,7 +122,8 @@ func (m *image) compute(x *Request, write bool, replyLimit int, commands []byte,
 	x.Held += m.size + 2*keyspace.SliceBytes*m.rows.Len()
 	changes, err := m.run(x, on, replyLimit, commands)
 	replies := x.Out[start:]
-	x.Out, x.Work, x.Held = x.Out[:start], 0, 0
+	x.Out = x.Out[:start]
+	x.ForgetCosts()
 	switch {
 	case x.Unfinished:
 		return keyspace.ErrDeferred

@@ -60,6 +60,8 @@ type image struct {
 	shards []shardState
 	misses []miss
 	noted  map[string]bool
+	// keep counts the memory of the misses toward the request's.
+	keep func(bytes int)
 	// answered counts the commands that have run.
 	answered int
 	// lacking means that the latest command has missed a row.
@@ -92,6 +94,9 @@ type miss struct {
 	// by is the number of the first command that wanted them.
 	by int
 }
+
+// missBytes is about what a miss takes in memory, beside the keys of its rows.
+const missBytes = 4 * keyspace.SliceBytes
 
 // tell is to the commands on an image what eval.Clock.Read is to those of a shard.
 func (m *image) tell() eval.Micros {
@@ -189,10 +194,13 @@ func (m *image) Covers(span rows.Span) bool {
 
 // noteMiss does not end a span at the next known row, or a scan would take a round for each that was looked up before.
 func (m *image) noteMiss(span rows.Span, scanned int) {
-	if m.lacking = true; !m.noted[string(span.Lo)] {
-		m.noted[string(span.Lo)] = true
-		m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned, m.answered})
+	m.lacking = true
+	if m.noted[string(span.Lo)] {
+		return
 	}
+	m.keep(missBytes + 2*len(span.Lo) + len(span.Hi))
+	m.noted[string(span.Lo)] = true
+	m.misses = append(m.misses, miss{rows.Span{Lo: bytes.Clone(span.Lo), Hi: bytes.Clone(span.Hi)}, scanned, m.answered})
 }
 
 // Get implements rows.Reader.

@@ -9,16 +9,32 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
-// sorting is one SORT. A pattern stands for another key for each element, with the element in the place of its first asterisk.
+// sorting is one SORT.
 type sorting struct {
 	descending, alphabetic bool
 	// unsorted keeps the collection's own order. A BY without an asterisk asks for that.
 	unsorted      bool
-	by            []byte
-	gets          Args
+	by            *sortPattern
+	gets          []sortPattern
 	offset, count int64
 	// destination is nil without STORE.
 	destination []byte
+}
+
+// sortPattern stands for another key for each element, with the element in the place of its first asterisk.
+// One that ends in ->name stands for that field of a hash, and # for the element itself.
+type sortPattern struct {
+	prefix, suffix, field  []byte
+	hasAsterisk, isElement bool
+}
+
+func parseSortPattern(word []byte) sortPattern {
+	prefix, rest, hasAsterisk := bytes.Cut(word, []byte("*"))
+	suffix, field, _ := bytes.Cut(rest, []byte("->"))
+	if len(field) == 0 {
+		suffix = rest
+	}
+	return sortPattern{prefix: prefix, suffix: suffix, field: field, hasAsterisk: hasAsterisk, isElement: string(word) == "#"}
 }
 
 // sortItem is an element and what it is sorted by. A nil text is a missing one.
@@ -50,10 +66,10 @@ func parseSorting(words Args, mayStore bool) (s sorting, err error) {
 		case Is(word, "store") && mayStore:
 			operands, s.destination = 1, append([]byte{}, words[1]...)
 		case Is(word, "by"):
-			operands, s.by = 1, words[1]
-			s.unsorted = s.unsorted || !bytes.Contains(s.by, []byte("*"))
+			operands, s.by = 1, new(parseSortPattern(words[1]))
+			s.unsorted = s.unsorted || !s.by.hasAsterisk
 		case Is(word, "get"):
-			operands, s.gets = 1, append(s.gets, words[1])
+			operands, s.gets = 1, append(s.gets, parseSortPattern(words[1]))
 		default:
 			err = ErrSyntax
 		}
@@ -65,7 +81,7 @@ func parseSorting(words Args, mayStore bool) (s sorting, err error) {
 // SortsByOtherKeys reports whether a SORT has patterns, and so reads keys that it does not name.
 func SortsByOtherKeys(args Args) bool {
 	s, _ := parseSorting(args[2:], true)
-	return slices.ContainsFunc(append(s.gets, s.by), func(pattern []byte) bool { return bytes.Contains(pattern, []byte("*")) })
+	return (s.by != nil && s.by.hasAsterisk) || slices.ContainsFunc(s.gets, func(p sortPattern) bool { return p.hasAsterisk })
 }
 
 // sortCommand returns SORT or SORT_RO.
@@ -165,7 +181,7 @@ func (s *sorting) sorted(x *Request, c *keyspace.Collection) ([]sortItem, error)
 func (s *sorting) weigh(x *Request, item *sortItem) (err error) {
 	weight := item.element
 	if s.by != nil {
-		weight, err = lookUpPattern(x, s.by, item.element)
+		weight, err = s.by.lookUp(x, item.element)
 	}
 	if s.alphabetic {
 		item.text = weight
@@ -196,30 +212,24 @@ func (s *sorting) compare(a, b sortItem) int {
 	return cmp.Or(bytes.Compare(a.text, b.text), bytes.Compare(a.element, b.element))
 }
 
-// lookUpPattern returns a copy of the string that a pattern gives for an element, or nil.
-// The pattern # is the element itself, and one that ends in ->name is that field of a hash.
-func lookUpPattern(x *Request, pattern, element []byte) ([]byte, error) {
-	if string(pattern) == "#" {
+// lookUp returns a copy of the string that the pattern gives for an element, or nil.
+func (p *sortPattern) lookUp(x *Request, element []byte) ([]byte, error) {
+	if p.isElement {
 		return element, nil
 	}
-	prefix, rest, hasAsterisk := bytes.Cut(pattern, []byte("*"))
-	suffix, field, _ := bytes.Cut(rest, []byte("->"))
-	if len(field) == 0 {
-		suffix = rest
-	}
-	if !hasAsterisk || len(prefix)+len(element)+len(suffix) > MaxKeyBytes {
+	if !p.hasAsterisk || len(p.prefix)+len(element)+len(p.suffix) > MaxKeyBytes {
 		return nil, nil
 	}
-	h, err := x.Load(slices.Concat(prefix, element, suffix))
+	h, err := x.Load(slices.Concat(p.prefix, element, p.suffix))
 	if err != nil {
 		return nil, err
 	}
 	var value []byte
 	switch {
-	case len(field) == 0 && h.Kind == keyspace.StringKind:
+	case len(p.field) == 0 && h.Kind == keyspace.StringKind:
 		value = append([]byte{}, h.Payload...)
-	case len(field) > 0 && h.Kind.Family() == keyspace.HashKind:
-		value, err = copyOfField(x, &h, field)
+	case len(p.field) > 0 && h.Kind.Family() == keyspace.HashKind:
+		value, err = copyOfField(x, &h, p.field)
 	}
 	x.Held += len(value)
 	return value, err
@@ -240,12 +250,12 @@ func copyOfField(x *Request, h *keyspace.Head, field []byte) ([]byte, error) {
 func (s *sorting) eachResult(x *Request, elements Args, visit func(result []byte) error) error {
 	patterns := s.gets
 	if patterns == nil {
-		patterns = Words("#")
+		patterns = []sortPattern{{isElement: true}}
 	}
 	return ForEach(x, elements, func(element []byte) error {
-		return ForEach(x, patterns, func(pattern []byte) error {
+		return ForEach(x, patterns, func(pattern sortPattern) error {
 			x.Work++
-			result, err := lookUpPattern(x, pattern, element)
+			result, err := pattern.lookUp(x, element)
 			if err != nil {
 				return err
 			}

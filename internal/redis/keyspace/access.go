@@ -81,6 +81,13 @@ func (x *Access) Begin(c *eval.Call) {
 // Keep counts bytes that stay in memory until the request ends. The caller asks Exceeded before it makes many.
 func (x *Access) Keep(bytes int) { x.kept += bytes }
 
+// ForgetCosts is for a request that has run commands in a call of their own, and thrown that call away.
+func (x *Access) ForgetCosts() {
+	x.Work = 0
+	x.Held = 0
+	x.kept = 0
+}
+
 // Loan is the memory that a request held at some point.
 type Loan struct{ held, nodes int }
 

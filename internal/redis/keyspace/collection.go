@@ -166,6 +166,8 @@ type Collection struct {
 	// Browsing means that nothing will be changed, so searches need not keep every node that they load.
 	Browsing bool
 	loaded   int // the memory of those nodes
+	// unflushed is the bytes of the items that have been added to the order since it was last stored.
+	unflushed int
 	// noting means that the feed needs edits. Raw means that the order has been changed since the last Tell.
 	noting, raw bool
 	edits       Edits

@@ -219,7 +219,7 @@ func (x *Access) fill(h *Head, value []byte) error {
 // GetRow reads any row, and counts that as work.
 func (x *Access) GetRow(rowKey []byte) ([]byte, bool) {
 	value, ok := x.Tx.Get(rowKey)
-	x.Work += 1 + len(value)/WorkBytes
+	x.Work += 1 + (len(rowKey)+len(value))/WorkBytes
 	return value, ok
 }
 
@@ -333,13 +333,13 @@ func (x *Access) put(key, value []byte, oldSize int) {
 	x.Tx.Put(key, value)
 	x.AddBytes(len(key) + len(value) - oldSize)
 	x.StoredBytes += int64(len(key) + len(value))
-	x.Work += 1 + len(value)/WorkBytes
+	x.Work += 1 + (len(key)+len(value))/WorkBytes
 }
 
 func (x *Access) delete(key []byte, oldSize int) {
 	x.Tx.Delete(key)
 	x.AddBytes(-oldSize)
-	x.Work++
+	x.Work += 1 + len(key)/WorkBytes
 }
 
 // AddBytes counts what the last change has added.

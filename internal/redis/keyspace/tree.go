@@ -260,12 +260,23 @@ func (c *Collection) At(rank int) (found []byte) {
 	return found
 }
 
+// countItem counts a new item as memory until a flush has put it into a row, which then counts for it.
+// The name in a scored item has counted already, as the row of its score.
+func (c *Collection) countItem(data []byte) {
+	c.x.Work++
+	if c.Family == ListKind || c.Family == StreamKind {
+		c.x.Held += len(data)
+		c.unflushed += len(data)
+	}
+}
+
 func (c *Collection) insert(rank int, data []byte) {
 	total := c.Ordered()
 	if c.top == nil {
 		c.top = &node{}
 	}
-	c.x.Work, c.x.Held = c.x.Work+1, c.x.Held+2*itemBytes // nodes may be half empty
+	c.x.Held += 2 * itemBytes // nodes may be half empty
+	c.countItem(data)
 	byArrival := c.Family == ListKind || c.Family == StreamKind
 	c.prepending, c.appending = byArrival && rank == 0, byArrival && rank >= total
 	c.insertUnder(c.top, rank, data)
@@ -289,7 +300,7 @@ func (c *Collection) insertUnder(n *node, rank int, data []byte) {
 // Overwrite replaces an item that Seek has found. It keeps the new one until commit. See Tell.
 func (c *Collection) Overwrite(rank int, data []byte) {
 	c.raw = true
-	c.x.Work++
+	c.countItem(data)
 	c.overwriteUnder(c.top, rank, data)
 	c.mendRoot()
 }
@@ -439,8 +450,10 @@ func (c *Collection) freeNode(it *item) {
 	*it = item{}
 }
 
-// flushOrder stores the changed nodes, and encodes the root.
+// flushOrder stores the changed nodes, and encodes the root. It stops at the request's limits, which Err then reports.
 func (c *Collection) flushOrder() {
+	c.x.Held = max(c.x.Held-c.unflushed, 0)
+	c.unflushed = 0
 	if c.detached.child != nil {
 		c.flushChildren(&node{items: []item{c.detached}})
 	}
@@ -462,6 +475,9 @@ func (c *Collection) flushChildren(n *node) {
 			continue
 		}
 		c.flushChildren(child)
+		if c.x.Exceeded() != nil {
+			return
+		}
 		key := binary.AppendUvarint(c.newRow(orderPart, child.size()+32), n.items[i].number)
 		row, oldSize := child.append(key), len(key)+child.stored
 		if child.stored == 0 {
