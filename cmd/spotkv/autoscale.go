@@ -40,7 +40,7 @@ func (c *autoscaleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	loop := &autoscale.Loop{
-		Policy: autoscale.Policy{Sizing: c.sizing(), MaxMachines: c.MaxMachines, DryAfter: c.DryAfter, ShrinkAfter: c.ShrinkAfter},
+		Policy: autoscale.Policy{Sizing: c.sizing(), MaxMachines: c.MaxMachines, DryAfter: c.DryAfter, ShrinkAfter: c.ShrinkAfter, Every: c.Every},
 		Seeds:  c.Seed,
 		DryRun: c.DryRun,
 	}
@@ -79,7 +79,7 @@ func (c *autoscaleCommand) cloud(ctx context.Context) (autoscale.Cloud, error) {
 func rehearse(ctx context.Context, loop *autoscale.Loop) error {
 	loop.Tell = func(step autoscale.Step) { fmt.Println("would", step) }
 	plan, err := loop.Round(ctx)
-	if err != nil {
+	if plan == nil {
 		return err
 	}
 	if plan.LostSeeds > 0 {
@@ -87,10 +87,10 @@ func rehearse(ctx context.Context, loop *autoscale.Loop) error {
 	}
 	if plan.Withheld > 0 {
 		fmt.Printf("--max-machines leaves out %d machines.\n", plan.Withheld)
-	} else if len(plan.Steps)+plan.LostSeeds == 0 {
+	} else if len(plan.Steps)+plan.LostSeeds == 0 && err == nil {
 		fmt.Println("No machine is lacking.")
 	}
-	return nil
+	return err
 }
 
 // keepScaling plays rounds until the context ends. A failure is logged once, and keeps the process unready while it lasts.
@@ -116,10 +116,10 @@ func (c *autoscaleCommand) keepScaling(ctx context.Context, loop *autoscale.Loop
 			log.Error("a round failed", "error", err)
 		}
 		trouble.Store(&err)
-		if err == nil {
-			logShortages(log, last, plan)
-			publish(plan)
-			last = plan
+		if plan != nil {
+			logShortages(log, last, *plan)
+			publish(*plan)
+			last = *plan
 		}
 		select {
 		case <-ctx.Done():

@@ -122,6 +122,12 @@ resource "aws_autoscaling_group" "pool" {
     value               = each.value.market
     propagate_at_launch = false
   }
+  # It tells them by this from the groups of a cluster whose name starts in the same way.
+  tag {
+    key                 = "spotkv-cluster"
+    value               = var.name
+    propagate_at_launch = false
+  }
   lifecycle {
     prevent_destroy = true
     ignore_changes  = [vpc_zone_identifier]

@@ -6,7 +6,7 @@ func (m *Machine) Conditions(silent bool) (words []string) {
 		set  bool
 		word string
 	}{
-		{!silent && !m.Gone && !m.Fenced, "up"}, {silent, "silent"}, {m.Gone, "gone"}, {m.Fenced, "fenced"},
+		{!silent && !m.Gone && !m.Fenced, "up"}, {silent, "silent"}, {m.Gone, "gone"}, {m.Fenced, "fenced"}, {m.Retired, "retired"},
 		{m.Doomed(), "doomed"}, {m.AtRisk, "at risk"}, {m.Draining, "draining"}, {m.Full, "full"}, {m.Ailing, "ailing"},
 		{m.Slow && !m.LongSlow, "slow"}, {m.LongSlow, "long slow"}, {m.Copy(), "copy"},
 	} {

@@ -14,7 +14,7 @@ const (
 	Gone Health = iota // or fenced
 	Ailing
 	Doomed
-	Draining // by an operator's wish, or for having long been slow
+	Draining // by an operator's wish, for having long been slow, or since it is retired
 	Slow
 	AtRisk
 	Well
@@ -29,7 +29,7 @@ func (m *Machine) Health() Health {
 		return Ailing
 	case m.Doomed():
 		return Doomed
-	case m.Draining || m.LongSlow:
+	case m.Draining || m.LongSlow || m.Retired:
 		return Draining
 	case m.Slow:
 		return Slow
@@ -44,7 +44,7 @@ func (m *Machine) Leaving() bool { return m.Health() <= Draining }
 
 // Departing reports whether the machine is to give up its replicas for good.
 func (m *Machine) Departing() bool {
-	return m.Gone || m.Fenced || m.Doomed() || m.Draining || m.LongSlow
+	return m.Gone || m.Fenced || m.Doomed() || m.Draining || m.LongSlow || m.Retired
 }
 
 // These are the horizons that are no deadline.
@@ -58,6 +58,9 @@ const (
 
 // Horizon returns until when the machine can keep a copy. A hint does not move it, since most lead nowhere.
 func (m *Machine) Horizon() Millis {
+	if m.Retired {
+		return Past
+	}
 	switch m.Health() {
 	case Gone, Ailing:
 		return Past

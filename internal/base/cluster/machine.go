@@ -3,7 +3,7 @@ package cluster
 import "github.com/spotkv/spotkv/internal/base/codec"
 
 // Machine is what a node says of itself to its cell. Only its owner raises
-// Version; others may only add Gone or Fenced.
+// Version; others may only add Gone, Fenced or Retired.
 type Machine struct {
 	ID      NodeID `json:"id"`
 	Boot    BootID `json:"boot"`
@@ -49,6 +49,8 @@ type Machine struct {
 	Gone bool `json:"gone,omitempty"`
 	// Fenced means that an operator gave it up for lost. It may never come back.
 	Fenced bool `json:"fenced,omitempty"`
+	// Retired means that it may be ended at any moment, so it never takes a replica again. See Retirement.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // laterFields is the content of Machine.Later.

@@ -55,6 +55,9 @@ type Drain struct {
 	After uint64 `cbor:",omitempty"`
 }
 
+// Retire asks a cell's planner for a cluster.Retirement of some of its machines. Done answers it.
+type Retire struct{ Names []string }
+
 // SetStandbys asks a cell's planner to turn its standbys on or off. Done answers it.
 type SetStandbys struct{ On bool }
 
@@ -102,6 +105,8 @@ type Inspection struct {
 	Boot cluster.BootID `cbor:",omitempty"`
 	// Heard has how long ago each machine last sent it a frame, since it started or was last paused.
 	Heard map[cluster.NodeID]time.Duration `cbor:",omitempty"`
+	// Retired is as in the node's own record. It then gains no replica beyond those that it has named.
+	Retired bool `cbor:",omitempty"`
 	// Verifying means that it has not yet done all that Inspect.Verify asks.
 	Verifying bool `cbor:",omitempty"`
 	// Depths, from a planner, has those above zero of the shards that it knows.

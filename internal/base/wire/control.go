@@ -27,6 +27,7 @@ var controlTypes = []Control{
 	(*Usage)(nil),
 	(*GuestQuery)(nil), (*Guests)(nil), (*Tidings)(nil), (*Ruling)(nil),
 	(*Question)(nil), (*Audience)(nil), (*Answer)(nil),
+	(*Retire)(nil),
 }
 
 var controlNumbers = func() map[reflect.Type]uint64 {

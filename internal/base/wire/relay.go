@@ -32,11 +32,12 @@ type Relay struct {
 	SetStandbys *SetStandbys `cbor:"32,keyasint,omitempty"`
 	Done        *Done        `cbor:"33,keyasint,omitempty"`
 	SetGrowth   *SetGrowth   `cbor:"34,keyasint,omitempty"`
+	Retire      *Retire      `cbor:"35,keyasint,omitempty"`
 }
 
 // slots returns a pointer to each field that Wrap and Unwrap use.
 func (r *Relay) slots() []any {
-	return []any{&r.Report, &r.ReportAck, &r.Order, &r.Pace, &r.AtlasQuery, &r.AtlasNews, &r.MapQuery, &r.MapReply, &r.SetStandbys, &r.SetGrowth, &r.Done}
+	return []any{&r.Report, &r.ReportAck, &r.Order, &r.Pace, &r.AtlasQuery, &r.AtlasNews, &r.MapQuery, &r.MapReply, &r.SetStandbys, &r.SetGrowth, &r.Done, &r.Retire}
 }
 
 // Wrap puts a message in the relay, and reports whether that is of a kind which may be relayed.

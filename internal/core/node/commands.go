@@ -43,7 +43,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 		}
 	case *wire.Drain:
 		n.onDrain(from, c)
-	case *wire.SetStandbys, *wire.SetGrowth:
+	case *wire.SetStandbys, *wire.SetGrowth, *wire.Retire:
 		if n.planning.planner == nil {
 			n.done(from, 0, errors.New("this node no longer plans for its cell: try again"))
 			return
@@ -68,6 +68,10 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 
 // onDrain gives no answer to an order that a later one has overruled. If its sender still waits, that looks again and repeats it.
 func (n *Node) onDrain(from cluster.NodeID, order *wire.Drain) {
+	if order.Cancel && n.Self().Retired {
+		n.done(from, 0, errRetired)
+		return
+	}
 	draining := !order.Cancel
 	if order.After >= n.drainedAt || (order.After == 0 && draining != n.Self().Draining) {
 		n.roster.Announce(func(m *cluster.Machine) { m.Draining = draining })

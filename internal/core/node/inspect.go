@@ -36,6 +36,7 @@ func (n *Node) inspect(operator cluster.NodeID, ask *wire.Inspect) {
 	}
 	inspection := &wire.Inspection{Time: n.clock.Date(), Twin: n.rivalry.lastAddr, Heard: n.roster.HeardAfter(n.awakeSince)}
 	inspection.Moved, inspection.Boot = n.roster.Moved(), n.Self().Boot
+	inspection.Retired = n.Self().Retired
 	if inspection.Verifying = n.mends.verify(ask.Token, ask.Verify); inspection.Verifying && n.Self().Ailing {
 		return // or the operator would wait for a hung disk without end
 	}

@@ -41,9 +41,12 @@ type joining struct {
 	// putOffAt is when a member last said that the node must wait for its cell, and members are others that it named.
 	putOffAt time.Duration
 	members  []cluster.Contact
+	// retired means that it was put off since a machine of its name is retired.
+	retired bool
 }
 
 func (j *joining) onPutOff(rows []cluster.CellSummary) {
+	j.retired = retirementsOf(j.Self().Name, rows) != nil
 	if j.putOffAt = j.now.Mono; len(rows) > 0 && len(rows[0].Contacts) > 0 {
 		j.members = rows[0].Contacts
 	}
@@ -111,6 +114,8 @@ func (j *joining) receiveMisdirected(f *wire.Frame) {
 func (j *joining) trouble() error {
 	lately := func(at time.Duration) bool { return at != 0 && j.now.Mono-at < newsOfSeedsFor }
 	switch {
+	case j.host == nil && lately(j.putOffAt) && j.retired:
+		return fmt.Errorf("the node is not in a cluster yet: an autoscaler has retired a machine of this name, and no other can join under it for %v", cluster.RetirementLife)
 	case j.host == nil && lately(j.putOffAt):
 		return errors.New("the node is not in a cluster yet: the cluster has answered, and is choosing its cell")
 	case j.host == nil && len(j.options.Seeds) == 0:

@@ -59,7 +59,7 @@ func (n *Node) onRelay(sender cluster.NodeID, relay *wire.Relay) {
 	if relay.Drain != nil {
 		n.receiveCommand(relay.From, relay.Drain)
 		return
-	} else if relay.MapQuery != nil || relay.SetStandbys != nil || relay.SetGrowth != nil {
+	} else if relay.MapQuery != nil || relay.SetStandbys != nil || relay.SetGrowth != nil || relay.Retire != nil {
 		n.relaying.detours[relay.From] = detour{sender, n.now.Mono}
 		n.receiveControl(&wire.Header{From: relay.From}, relay.Unwrap())
 		return

@@ -38,7 +38,7 @@ type arrival struct {
 
 // place welcomes a new machine to the cell that it chooses, or reports that it must wait.
 func (u *usher) place(m cluster.Machine, stamps []cluster.Millis) bool {
-	placed := u.assignCell(&m)
+	placed := retirementsOf(m.Name, u.cells.atlas) == nil && u.assignCell(&m)
 	if placed {
 		u.welcome(&m, stamps)
 	}
@@ -48,7 +48,8 @@ func (u *usher) place(m cluster.Machine, stamps []cluster.Millis) bool {
 // putOff tells a new machine that it must wait, and whom else it can ask.
 func (u *usher) putOff(m *cluster.Machine) {
 	row := cluster.CellSummary{Cell: u.Self().Cell, Contacts: u.cells.atlas[u.Self().Cell].Brief().Contacts} // without a stamp, it replaces no row
-	u.out.Control(m.Contact(), &wire.AtlasNews{Cell: row.Cell, Rows: []cluster.CellSummary{row}})
+	rows := append([]cluster.CellSummary{row}, retirementsOf(m.Name, u.cells.atlas)...)
+	u.out.Control(m.Contact(), &wire.AtlasNews{Cell: row.Cell, Rows: rows})
 }
 
 func (u *usher) welcome(m *cluster.Machine, stamps []cluster.Millis) {

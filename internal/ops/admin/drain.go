@@ -102,6 +102,9 @@ func (c *Client) setDraining(ctx context.Context, words []string, draining bool)
 		if machines[i], err = status.answering(word); err != nil {
 			return nil, err
 		}
+		if machines[i].Retired && !draining {
+			return nil, fmt.Errorf("an autoscaler has retired machine %q, and is about to end it", word)
+		}
 	}
 	var ids []cluster.NodeID
 	for i, m := range machines {
@@ -177,7 +180,7 @@ func (s *Status) answering(word string) (*cluster.Machine, error) {
 	return &named[0].Machine, nil
 }
 
-// IsEmpty reports whether a leaving machine holds nothing, and so can be stopped.
+// IsEmpty reports whether a leaving machine holds nothing, and so can be stopped. A retired one must also know that it is.
 func (c *Client) IsEmpty(ctx context.Context, status *Status, m *wire.MachineStatus) bool {
 	if !m.Leaving() || m.Replicas > 0 || int(m.Cell) >= len(status.Cells) {
 		return false
@@ -191,7 +194,7 @@ func (c *Client) IsEmpty(ctx context.Context, status *Status, m *wire.MachineSta
 	answers, _ := askAll[wire.Inspection](ctx, c, status.Spec.ID, []cluster.Contact{m.Contact()}, c.timeout, &wire.Inspect{Shards: status.Spec.FoundingMap().ShardsIn(m.Cell), All: true})
 	switch shards := status.Shards; {
 	case answers[m.ID] != nil:
-		return len(answers[m.ID].Replicas) == 0
+		return len(answers[m.ID].Replicas) == 0 && (answers[m.ID].Retired || !m.Retired)
 	case ctx.Err() != nil:
 		return false
 	case len(status.Cells) == 1:

@@ -124,15 +124,23 @@ func (c *Client) tellPlanners(ctx context.Context, status *Status, order wire.Co
 		if cell.Planner == 0 { // it is vacant
 			continue
 		}
-		at := slices.IndexFunc(status.Machines, func(m wire.MachineStatus) bool { return m.ID == cell.Planner })
-		if at < 0 {
-			return fmt.Errorf("the planner of cell %d is not among its machines: try again", cell.Cell)
+		planner, err := status.plannerOf(cell)
+		if err != nil {
+			return err
 		}
-		if err := c.tellPlanner(ctx, status, &status.Machines[at].Machine, order); err != nil {
+		if err := c.tellPlanner(ctx, status, planner, order); err != nil {
 			return fmt.Errorf("tell cell %d, after %d others were told: %w", cell.Cell, told, err)
 		}
 	}
 	return nil
+}
+
+func (s *Status) plannerOf(cell CellStatus) (*cluster.Machine, error) {
+	at := slices.IndexFunc(s.Machines, func(m wire.MachineStatus) bool { return m.ID == cell.Planner })
+	if at < 0 {
+		return nil, fmt.Errorf("the planner of cell %d is not among its machines: try again", cell.Cell)
+	}
+	return &s.Machines[at].Machine, nil
 }
 
 // tellPlanner goes through other machines too if the planner is slow to answer.

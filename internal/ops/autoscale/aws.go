@@ -15,6 +15,9 @@ import (
 // marketTag marks a group of nodes, as spot or on-demand. Gateways' groups may share their prefix, and lack it.
 const marketTag = "spotkv-market"
 
+// clusterTag has a Group's Cluster.
+const clusterTag = "spotkv-cluster"
+
 // AWS is a Cloud of the Auto Scaling groups whose names have a prefix, and that have the marketTag.
 type AWS struct {
 	Client *autoscaling.Client
@@ -57,13 +60,14 @@ func isOnePool(described types.AutoScalingGroup) bool {
 }
 
 func groupOf(described types.AutoScalingGroup) (group Group, market string) {
+	tags := map[string]string{}
 	for _, tag := range described.Tags {
-		if aws.ToString(tag.Key) == marketTag {
-			market = aws.ToString(tag.Value)
-		}
+		tags[aws.ToString(tag.Key)] = aws.ToString(tag.Value)
 	}
+	market = tags[marketTag]
 	group = Group{
 		Name:     aws.ToString(described.AutoScalingGroupName),
+		Cluster:  tags[clusterTag],
 		OnDemand: market == "on-demand",
 		Size:     int(aws.ToInt32(described.DesiredCapacity)),
 		Min:      int(aws.ToInt32(described.MinSize)),

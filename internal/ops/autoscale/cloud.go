@@ -15,6 +15,8 @@ import (
 type Group struct {
 	Name     string `json:"name"`
 	OnDemand bool   `json:"on_demand,omitempty"`
+	// Cluster labels the groups of one cluster. It may be empty.
+	Cluster string `json:"cluster,omitempty"`
 	// Size is how many machines are ordered, those that run included.
 	Size int `json:"size"`
 	// Min is the fewest that should stay. Max bounds Size.

@@ -38,9 +38,9 @@ type reading struct {
 	value int
 }
 
-// observe returns the peak, and false until the figure has been watched for a whole window.
-func (p *peak) observe(now time.Time, value int, window time.Duration) (highest int, known bool) {
-	if p.began.IsZero() {
+// observe returns the peak, and false until the figure has been watched for a whole window with no longer gap than some.
+func (p *peak) observe(now time.Time, value int, window, gap time.Duration) (highest int, known bool) {
+	if len(p.readings) == 0 || now.Sub(p.readings[len(p.readings)-1].at) > gap {
 		p.began = now
 	}
 	p.readings = slices.DeleteFunc(p.readings, func(r reading) bool { return r.value <= value || now.Sub(r.at) > window })

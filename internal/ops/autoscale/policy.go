@@ -22,19 +22,34 @@ type Policy struct {
 	DryAfter time.Duration
 	// ShrinkAfter is how long a spot machine must have been spare.
 	ShrinkAfter time.Duration
-	// Seeds are the addresses, with names resolved, of nodes that are never drained.
-	Seeds []string
-	// SeedCount is how many seeds there are. An on-demand machine stands in for each that is lost.
-	SeedCount int
+	// Every is the pause between rounds.
+	Every time.Duration
+	Seeds Seeds
 
+	owner              owner
 	unfilled, unjoined spells
 	peaks              map[string]*peak
+	// refused has the sizes that the cloud has not taken, by group. They count as orders, and are sent again.
+	refused map[string]int
+}
+
+// Seeds are the nodes that are never drained. An on-demand machine stands in for each that is lost.
+type Seeds struct {
+	Count int
+	// Addrs are their addresses, and all that their names stand for.
+	Addrs []string
+	// Unresolved are the names that stand for nothing just now. Any node may be such a seed.
+	Unresolved []string
+}
+
+func (s *Seeds) mayInclude(node *wire.MachineStatus) bool {
+	return slices.Contains(s.Addrs, node.Addr) || (len(s.Unresolved) > 0 && node.OnDemand)
 }
 
 // Verb is what a step does.
 type Verb string
 
-// The steps. A Remove is only for a machine that holds nothing, which the Loop checks once more.
+// The steps. A Remove is only for a machine that holds nothing, which the Loop checks once more after it has retired the machine.
 const (
 	Grow   Verb = "grow"
 	Drain  Verb = "drain"
@@ -68,40 +83,73 @@ type Plan struct {
 	Withheld int
 	// LostSeeds counts the seeds that no group replaces by its minimum. A stand-in does not bring back a seed's address.
 	LostSeeds int
+	// Trouble says what the plan leaves undone for lack of knowledge.
+	Trouble error
 }
 
-var errCellSilent = errors.New("a cell does not answer, so nobody knows which machines are needed")
+func (p *Plan) stepsTo(verb Verb) []Step {
+	return slices.DeleteFunc(slices.Clone(p.Steps), func(s Step) bool { return s.Verb != verb })
+}
+
+var errCellSilent = errors.New("a cell does not answer, so no machine is drained or ended")
 
 // Decide takes one look at the cluster and the cloud.
-func (p *Policy) Decide(now time.Time, status *admin.Status, groups []Group) (Plan, error) {
+func (p *Policy) Decide(now time.Time, status *admin.Status, groups []Group) (*Plan, error) {
 	err := checkGroups(groups)
 	if err != nil {
-		return Plan{}, err
-	}
-	if slices.ContainsFunc(status.Cells, admin.CellStatus.Silent) {
-		return Plan{}, errCellSilent
+		return nil, err
 	}
 	pools, err := survey(status, p.Sizing, groups)
 	if err != nil {
-		return Plan{}, err
+		return nil, err
 	}
-	plan := Plan{Dry: p.findDry(now, pools), LostSeeds: p.lostSeeds(status, pools)}
+	plan := &Plan{}
+	pools, plan.Trouble = p.owner.choose(pools)
+	p.countRefused(pools)
+	plan.Dry, plan.LostSeeds = p.findDry(now, pools), p.lostSeeds(status, pools)
 	setTargets(pools, livePools(status), plan.LostSeeds)
 	ordered, withheld := sizes(pools, p.MaxMachines)
 	plan.Withheld = withheld
-	sound := status.Shards.Healthy == status.Shards.Total && status.Unknown == 0
 	for _, pool := range pools {
-		if ordered[pool] > pool.Size {
+		if ordered[pool] > pool.Size || p.refused[pool.Name] > 0 {
 			why := fmt.Sprintf("%d should stay, %d do, and %d are leaving", pool.target, len(pool.staying), len(pool.leaving))
 			plan.Steps = append(plan.Steps, Step{Verb: Grow, Group: pool.Name, Size: ordered[pool], Why: why})
 		}
-		plan.Steps = append(plan.Steps, pool.removals(ordered[pool], sound)...)
+	}
+	if slices.ContainsFunc(status.Cells, admin.CellStatus.Silent) {
+		plan.Trouble = errors.Join(plan.Trouble, errCellSilent)
+		return plan, nil
+	}
+	p.giveBack(now, plan, pools, ordered, status.Sound())
+	return plan, nil
+}
+
+// giveBack adds the removals and the drains to a plan.
+func (p *Policy) giveBack(now time.Time, plan *Plan, pools []*pool, ordered map[*pool]int, sound bool) {
+	if len(p.Seeds.Unresolved) > 0 {
+		plan.Trouble = errors.Join(plan.Trouble, fmt.Errorf("the seeds' names %q do not resolve, so no machine is drained", p.Seeds.Unresolved))
+	}
+	for _, pool := range pools {
+		plan.Steps = append(plan.Steps, p.removals(pool, ordered[pool], sound)...)
 		spare := p.spare(now, pool)
-		if sound && spare > 0 && !pool.dry && len(pool.leaving) == 0 {
+		if sound && spare > 0 && !pool.dry && len(pool.leaving) == 0 && len(p.Seeds.Unresolved) == 0 {
 			plan.Steps = append(plan.Steps, p.drains(pool, spare)...)
 		}
 	}
-	return plan, nil
+}
+
+// NoteRefusal takes a Grow that has failed. Its group then becomes dry, as if the cloud had taken the order and left it unfilled.
+func (p *Policy) NoteRefusal(step Step) { p.refused[step.Group] = step.Size }
+
+// countRefused adds the refused orders to the sizes, and forgets those that the cloud has taken since.
+func (p *Policy) countRefused(pools []*pool) {
+	refused := map[string]int{}
+	for _, pool := range pools {
+		if size := min(p.refused[pool.Name], pool.Max); size > pool.Size {
+			pool.Size, refused[pool.Name] = size, size
+		}
+	}
+	p.refused = refused
 }
 
 // lostSeeds counts machines rather than addresses, since a seed may be reached at another address than its node's own.
@@ -119,12 +167,12 @@ func (p *Policy) lostSeeds(status *admin.Status, pools []*pool) int {
 	}
 	for i := range status.Machines {
 		m := &status.Machines[i]
-		mayBeSeed := m.OnDemand || slices.Contains(p.Seeds, m.Addr)
+		mayBeSeed := m.OnDemand || slices.Contains(p.Seeds.Addrs, m.Addr)
 		if mayBeSeed && stays(m) && !inOnDemandGroup[m.ID] {
 			present++
 		}
 	}
-	return max(p.SeedCount-present, 0)
+	return max(p.Seeds.Count-present, 0)
 }
 
 // findDry marks the pools that have waited too long for a machine, and returns their names.
@@ -160,7 +208,7 @@ func (p *Policy) spare(now time.Time, pool *pool) int {
 	if p.peaks[pool.Name] == nil {
 		p.peaks[pool.Name] = &peak{}
 	}
-	needed, known := p.peaks[pool.Name].observe(now, pool.target, window)
+	needed, known := p.peaks[pool.Name].observe(now, pool.target, window, p.Every+roundLimit)
 	if !known {
 		return 0
 	}
@@ -173,7 +221,7 @@ func (p *Policy) drains(pool *pool, spare int) (steps []Step) {
 	for _, m := range pool.staying {
 		inCell[m.node.Cell]++
 	}
-	candidates := slices.DeleteFunc(slices.Clone(pool.staying), func(m member) bool { return slices.Contains(p.Seeds, m.node.Addr) })
+	candidates := slices.DeleteFunc(slices.Clone(pool.staying), func(m member) bool { return slices.Contains(p.Seeds.Addrs, m.node.Addr) })
 	for range min((spare+9)/10, len(candidates)) {
 		chosen := slices.MaxFunc(candidates, func(a, b member) int {
 			return cmp.Or(cmp.Compare(inCell[a.node.Cell], inCell[b.node.Cell]), cmp.Compare(a.name, b.name))
@@ -188,18 +236,19 @@ func (p *Policy) drains(pool *pool, spare int) (steps []Step) {
 
 // removals gives back the leaving machines that hold nothing. A dead one may have a disk that
 // a shard needs, unless the cluster has given it up and every shard is healthy.
-func (p *pool) removals(size int, sound bool) (steps []Step) {
-	for _, m := range p.leaving {
+func (p *Policy) removals(pool *pool, size int, sound bool) (steps []Step) {
+	for _, m := range pool.leaving {
 		why := ""
 		switch {
-		case size-len(steps) <= p.Min: // the cloud would refuse
+		case size-len(steps) <= pool.Min: // the cloud would refuse
 		case sound && (m.node.Gone || m.node.Fenced):
 			why = "it is dead, and no shard needs it"
+		case p.Seeds.mayInclude(m.node) && !m.node.Draining: // it may only be restarting, or slow
 		case !isLost(m.node) && m.node.Replicas == 0:
 			why = "it is leaving, and empty"
 		}
 		if why != "" {
-			steps = append(steps, Step{Verb: Remove, Group: p.Name, Machine: m.name, Node: m.node, Why: why})
+			steps = append(steps, Step{Verb: Remove, Group: pool.Name, Machine: m.name, Node: m.node, Why: why})
 		}
 	}
 	return steps

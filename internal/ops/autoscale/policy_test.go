@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/ops/admin"
 )
 
 // story plays with one autoscaler, and with two.
@@ -83,7 +85,9 @@ func TestSpareMachinesGoOnlyAfterAnHourAndWhileAllIsWell(t *testing.T) {
 		w.run(30*time.Minute, w.newLoop()) // which has not watched for an hour
 		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
 		w.group("spot5").Min = 3
-		w.run(10*time.Minute, loops...)
+		w.run(59*time.Minute, loops...) // which saw nothing of that half hour
+		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+		w.run(11*time.Minute, loops...)
 		w.want(2, 2, 2, 2, 2, 3, 0, 0, 0)
 	})
 }
@@ -148,15 +152,57 @@ func TestNothingChangesInADryRunOrInDoubt(t *testing.T) {
 		if _, err := loops[0].Policy.Decide(time.Now(), status, groups); err == nil || !strings.Contains(err.Error(), "several nodes") {
 			t.Errorf("two nodes of one name give %v", err)
 		}
-		status.Cells[0].Planner = 0
-		if _, err := loops[0].Policy.Decide(time.Now(), status, groups); !errors.Is(err, errCellSilent) {
-			t.Errorf("a silent cell gives %v", err)
+	})
+}
+
+func TestASilentCellBarsAllButOrders(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.reclaim(w.in("spot0")[:1])
+		w.in("spot0")[0].Replicas = 0
+		status, _ := w.Status(w.t.Context())
+		status.Cells = append(status.Cells, admin.CellStatus{Cell: 1})
+		groups, _ := w.Groups(w.t.Context())
+		plan, err := loops[0].Policy.Decide(time.Now(), status, groups)
+		if err != nil || !errors.Is(plan.Trouble, errCellSilent) || len(plan.Steps) != 1 || plan.Steps[0].Verb != Grow {
+			t.Errorf("got %+v and %v", plan, err)
 		}
 	})
 }
 
+func TestAMachineThatComesBackIsNotFilledBeforeItIsEnded(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		dead := w.in("spot0")[0]
+		dead.Silent, dead.Gone, dead.Replicas = true, true, 0
+		w.dawdle = func() {
+			dead.Silent, dead.Gone = false, false
+			if !dead.Retired {
+				dead.Replicas = 9
+			}
+		}
+		w.run(time.Minute, loops...)
+		if slices.Contains(w.machines, dead) {
+			t.Error("it was not ended")
+		}
+	})
+}
+
+func TestARefusedOrderMakesItsGroupDryUntilItIsTaken(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		seeds := w.addSeeds("seeds", 3, loops)
+		seeds[0].Silent, w.refuses = true, map[string]bool{"steady0": true}
+		plan, err := w.runDespiteErrors(time.Hour, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 0, 1, 0)
+		if err == nil || plan.LostSeeds != 1 || !slices.Equal(plan.Dry, []string{"steady0"}) || w.bought != 1 {
+			t.Errorf("%d machines were bought, and the last round gave %+v and %v", w.bought, plan, err)
+		}
+		w.refuses = nil
+		w.run(time.Hour, loops...)
+		w.want(4, 4, 4, 4, 4, 4, 1, 0, 0)
+	})
+}
+
 func TestASeedIsKnownByItsName(t *testing.T) {
-	if got := resolve(t.Context(), []string{"localhost:7000"}); !slices.Contains(got, "127.0.0.1:7000") {
+	if got := resolve(t.Context(), []string{"localhost:7000"}); !slices.Contains(got.Addrs, "127.0.0.1:7000") {
 		t.Errorf("localhost is %v", got)
 	}
 }

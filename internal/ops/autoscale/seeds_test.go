@@ -2,6 +2,8 @@ package autoscale
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,5 +62,29 @@ func TestASeedThatIsReachedAtAnotherAddressIsNotLost(t *testing.T) {
 		w.addSeeds("seeds", 2, loops)[0].Addr = "127.0.1.1:7000"
 		w.run(time.Hour, loops...)
 		w.want(4, 4, 4, 4, 4, 4, 0, 0, 0)
+	})
+}
+
+func TestNoMachineIsDrainedWhileASeedsNameDoesNotResolve(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.group("steady0").Size = 2
+		loops[0].Seeds = []string{"no..name:7000"} // which is refused before any server is asked
+		_, err := w.runDespiteErrors(2*time.Hour, loops[0])
+		w.want(4, 4, 4, 4, 4, 4, 2, 0, 0)
+		if err == nil || !strings.Contains(err.Error(), "no..name") {
+			t.Errorf("a round gives %v", err)
+		}
+	})
+}
+
+func TestASeedThatRestartsIsNotEnded(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.group("steady2").Size = 1
+		seed := w.addSeeds("steady2", 1, loops)[0]
+		seed.Deadline, seed.Replicas = 1, 0
+		w.run(time.Minute, loops...)
+		if !slices.Contains(w.machines, seed) || seed.Retired {
+			t.Error("the seed was retired or ended")
+		}
 	})
 }

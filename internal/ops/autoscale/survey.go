@@ -41,12 +41,12 @@ func survey(status *admin.Status, sizing admin.Sizing, groups []Group) ([]*pool,
 	for _, g := range groups {
 		p := &pool{Group: g}
 		for _, name := range g.Machines {
-			if shared[name] {
+			if node := nodes[name]; shared[name] || (node != nil && shared[node.Name]) { // a node is retired by its name
 				return nil, fmt.Errorf("the machine %q of %q fits several nodes, and to end it for one would take the others", name, g.Name)
 			}
 			p.add(name, nodes[name])
 		}
-		known += len(p.staying) + len(p.leaving)
+		known += p.known()
 		strangers += len(p.strangers)
 		pools = append(pools, p)
 	}
@@ -96,6 +96,9 @@ func nodesByWord(status *admin.Status) (nodes map[string]*wire.MachineStatus, sh
 	}
 	return nodes, shared
 }
+
+// known counts the machines that are nodes of this cluster.
+func (p *pool) known() int { return len(p.staying) + len(p.leaving) }
 
 func (p *pool) add(name string, node *wire.MachineStatus) {
 	switch {

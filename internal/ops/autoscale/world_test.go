@@ -2,6 +2,7 @@ package autoscale
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -27,6 +28,9 @@ type world struct {
 	load      float64
 	unhealthy int
 	bought    int
+	// refuses has the groups whose orders fail. Dawdle, unless it is nil, is called before a machine is ended.
+	refuses map[string]bool
+	dawdle  func()
 }
 
 type machine struct {
@@ -96,11 +100,17 @@ func (w *world) Groups(context.Context) (groups []Group, _ error) {
 }
 
 func (w *world) Grow(_ context.Context, group string, size int) error {
+	if w.refuses[group] {
+		return errors.New("over the quota")
+	}
 	w.group(group).Size = max(w.group(group).Size, size)
 	return nil
 }
 
 func (w *world) Remove(_ context.Context, group, name string) error {
+	if w.dawdle != nil {
+		w.dawdle()
+	}
 	for _, m := range w.in(group) {
 		if m.Name == name {
 			if m.Replicas > 0 {
@@ -137,8 +147,15 @@ func (w *world) BeginDrain(_ context.Context, ids []string) error {
 	return nil
 }
 
-func (w *world) IsEmpty(_ context.Context, _ *admin.Status, node *wire.MachineStatus) bool {
-	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.ID == node.ID && m.Replicas == 0 })
+func (w *world) Retire(_ context.Context, _ *admin.Status, nodes []*wire.MachineStatus) error {
+	for _, m := range w.machines {
+		m.Retired = m.Retired || slices.ContainsFunc(nodes, func(node *wire.MachineStatus) bool { return node.Name == m.Name })
+	}
+	return nil
+}
+
+func (w *world) MayEnd(_ context.Context, status *admin.Status, name string) bool {
+	return slices.ContainsFunc(status.Machines, func(m wire.MachineStatus) bool { return m.Name == name && m.Retired && m.Replicas == 0 })
 }
 
 func (w *world) newLoop() *Loop {
@@ -146,7 +163,7 @@ func (w *world) newLoop() *Loop {
 	return &Loop{Policy: policy, Cluster: w, Cloud: w, Tell: func(Step) {}}
 }
 
-func (w *world) run(length time.Duration, loops ...*Loop) (last Plan) {
+func (w *world) run(length time.Duration, loops ...*Loop) (last *Plan) {
 	w.t.Helper()
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(10 * time.Second) {
 		for _, loop := range loops {
@@ -157,6 +174,16 @@ func (w *world) run(length time.Duration, loops ...*Loop) (last Plan) {
 		}
 	}
 	return last
+}
+
+// runDespiteErrors returns the outcome of the last round.
+func (w *world) runDespiteErrors(length time.Duration, loops ...*Loop) (last *Plan, err error) {
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(10 * time.Second) {
+		for _, loop := range loops {
+			last, err = loop.Round(w.t.Context())
+		}
+	}
+	return last, err
 }
 
 // want checks how many machines each group has.
