@@ -10,8 +10,8 @@ import (
 )
 
 // retire does what an autoscaler does before it ends a machine.
-func (w *world) retire(cell cluster.CellID, m *machine) {
-	status, _ := w.askStatus(cell)
+func (w *world) retire(m *machine) {
+	status, _ := w.askStatus(0)
 	w.order(w.machinesWhere(func(other *machine) bool { return other.id == status.Planner })[0], &wire.Retire{Names: []string{m.name}})
 }
 
@@ -32,7 +32,7 @@ func TestARetiredMachineTakesNoReplica(t *testing.T) {
 		"it comes back on its disk": func(w *world, m *machine) {
 			w.crash(m)
 			w.pass(90 * time.Second)
-			w.retire(0, m)
+			w.retire(m)
 			w.boot(m)
 			w.wantUnused(m, 30*time.Second)
 			w.pass(2 * cluster.RetirementLife)
@@ -44,7 +44,7 @@ func TestARetiredMachineTakesNoReplica(t *testing.T) {
 			w.crash(m)
 			w.wipe(m)
 			w.pass(90 * time.Second)
-			w.retire(0, m)
+			w.retire(m)
 			w.boot(m)
 			w.wantUnused(m, cluster.RetirementLife-time.Minute)
 			w.pass(2 * time.Minute)
@@ -55,7 +55,7 @@ func TestARetiredMachineTakesNoReplica(t *testing.T) {
 		"its drain is called off, and a wave needs it": func(w *world, m *machine) {
 			w.operator.send(m, &wire.Drain{})
 			w.pass(90 * time.Second)
-			w.retire(0, m)
+			w.retire(m)
 			w.cancelDrains()
 			for _, other := range w.running() {
 				if other != m && other.facts.Pool != m.facts.Pool && other.facts.Zone != m.facts.Zone && !other.facts.OnDemand {
@@ -82,7 +82,7 @@ func TestARetiredMachineRefusesAReplicaThatAStalePlannerOrders(t *testing.T) {
 		w.setup.onDemand = 1
 		w.foundAndSettle()
 		m := w.machinesWhere(func(m *machine) bool { return !m.facts.OnDemand })[1]
-		w.retire(0, m)
+		w.retire(m)
 		if !w.await(time.Minute, func() bool { return len(m.replicas) == 0 }) {
 			fail("a retired machine is not emptied", "%s has %d replicas", m.name, len(m.replicas))
 		}
