@@ -11,6 +11,9 @@ type Packer interface {
 	SetFormat(cluster.Format)
 	// Packing is that of the stored rows of the shard that has the start of a span.
 	Packing(span rows.Span) Packing
+	// SetFull says whether the node refuses writes for lack of room. Only a merge shows how much space some
+	// removed rows took, so a full disk merges wherever they may have taken any worth having.
+	SetFull(bool)
 }
 
 // Packed is Staged rows that may be compressed.

@@ -152,6 +152,9 @@ func (s *space) tick() {
 			m.SetChoked(choked)
 		})
 	}
+	if packer, able := s.env.Disk.(disk.Packer); able {
+		packer.SetFull(full)
+	}
 	if full && s.now.Mono >= s.reclaimAt {
 		s.reclaimAt = s.now.Mono + fullCheckpointInterval
 		s.host.CheckpointSoon()

@@ -190,6 +190,9 @@ func (s *Store) openCatalog() error {
 			if t.Offset+t.Size() > fileOf(t).size {
 				_ = s.failRead(v, fmt.Errorf("%s is missing or cut short", fileOf(t).path()))
 			}
+			if t.Compressed {
+				s.compresses.Store(true) // merges begin before the node has told its format
+			}
 			v.tables = append(v.tables, t)
 		}
 		all.shards[shard] = v

@@ -35,7 +35,7 @@ type compactor struct {
 func (s *Store) survey() survey {
 	// A damaged replica's tables cannot be merged, and their depth must not slow the other shards.
 	sound := slices.DeleteFunc(slices.Collect(maps.Values(s.catalog.shards)), func(v *version) bool { return !v.wanted() })
-	found := surveyor{busy: s.busy, free: s.Free(), merging: s.merging.Load(), now: time.Now()}.survey(sound)
+	found := surveyor{busy: s.busy, free: s.Free(), merging: s.merging.Load(), full: s.full.Load(), now: time.Now()}.survey(sound)
 	if len(found.merges[0])+len(found.merges[1])+len(s.busy) == 0 {
 		found.depth = min(found.depth, stallDepth-1) // no merge fits, and only a checkpoint can free the log or bring deletions
 	}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,7 +36,7 @@ func TestNothingIsCompressedBeforeTheClusterReadsIt(t *testing.T) {
 		o.SetFormat(format)
 		storeValues(o, cluster.ShardID(shard), loadgen.Cart)
 		layout, want := o.view.versions[shard].tables[0].Layout, format == cluster.Format8
-		if layout.Compressed != want || (layout.SavedBytes > 0) != want || (o.Stage().Format() == table.Compressed) != want {
+		if layout.Compressed != want || (layout.SavedBytes > 0) != want || (o.Stage().Format() >= table.Compressed) != want {
 			t.Errorf("in format %d a table is %+v, and snapshots are taken in %d", format, layout, o.Stage().Format())
 		}
 	}
@@ -66,6 +68,79 @@ func TestAMergeOfCompressedGarbageNeedsRoomForItsLiveRows(t *testing.T) {
 	v := &version{rowBytes: 4000, tables: table.Stack{quarter(), quarter(), quarter()}}
 	if size := (&merge{of: v, tables: v.tables}).size(); size != 1000 || v.garbage() != 2000 {
 		t.Errorf("it is expected to write %d bytes, and to free %d", size, v.garbage())
+	}
+}
+
+// stacked returns a version with tables of some raw and stored bytes, the newest first.
+func stacked(liveBytes int64, sizes ...[2]int64) *version {
+	v := &version{rowBytes: liveBytes, life: new(life)}
+	for _, size := range sizes {
+		raw, stored := size[0], size[1]
+		layout := table.Layout{RowBytes: raw, SavedBytes: raw - stored, Parts: []table.Part{{End: stored}}}
+		v.tables = append(v.tables, &table.Table{Layout: layout, File: &file{size: stored, used: stored}})
+	}
+	return v
+}
+
+func mergesWhole(s surveyor, v *version) bool {
+	found := s.survey([]*version{v})
+	return slices.ContainsFunc(slices.Concat(found.merges[:]...), func(m merge) bool { return m.whole() })
+}
+
+var (
+	deletions   = [2]int64{1 << 10, 1 << 10}
+	noiseTable  = [2]int64{40 * mib, 40 * mib}
+	paddedTable = [2]int64{200 * mib, mib}
+	mixedTable  = [2]int64{240 * mib, 41 * mib}
+)
+
+func TestRemovedNoiseBesideCompressedRowsIsMergedAway(t *testing.T) {
+	roomy := surveyor{free: 100 << 30}
+	if !mergesWhole(roomy, stacked(200*mib, deletions, noiseTable, paddedTable)) {
+		t.Error("no merge is due, though a table of noise may be all garbage")
+	}
+	mixed := stacked(200*mib, deletions, mixedTable)
+	if mergesWhole(roomy, mixed) {
+		t.Error("with room to spare, a merge is due for a fifth of garbage")
+	}
+	if !mergesWhole(surveyor{free: 100 << 30, full: true}, mixed) {
+		t.Error("no merge is due on a full node, though nearly all of a table's space may be garbage")
+	}
+	if mergesWhole(surveyor{free: 100 << 30, full: true}, stacked(240*mib, deletions, mixedTable)) {
+		t.Error("a full node merges a shard from which next to nothing was removed")
+	}
+}
+
+func TestOldNoiseCountsInFullWhenNewerCompressedRowsAreRemoved(t *testing.T) {
+	v := stacked(200*mib, deletions, paddedTable, noiseTable)
+	counted := packedBytes(v.tables, v.rowBytes)
+	planned := (&merge{of: v, tables: v.tables}).size()
+	if counted < 40*mib || planned < 40*mib {
+		t.Errorf("a shard that may have 40 MiB of noise counts %d bytes, and its merge %d", counted, planned)
+	}
+}
+
+func TestTheLargerHalfOfAnUnevenSplitIsMergedToo(t *testing.T) {
+	v := stacked(200*mib, paddedTable)
+	v.clipped = true
+	if !mergesWhole(surveyor{free: 100 << 30}, v) {
+		t.Error("no merge is due, so it would never travel as its tables")
+	}
+}
+
+func TestAStoreWithCompressedTablesCompressesFromItsStart(t *testing.T) {
+	fs := roomy{vfs.NewMem()}
+	o := open(t, fs)
+	storeValues(o, 0, loadgen.Cart)
+	o.close()
+	dir, err := Lock(fs, testDir)
+	must(t, err)
+	defer dir.Close()
+	s, _, err := dir.Open(Options{Post: func(func()) {}, Log: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer s.Close()
+	if s.tableFormat() < table.Compressed {
+		t.Error("until the node tells its format, a merge would write its shard uncompressed")
 	}
 }
 

@@ -87,8 +87,9 @@ func (m *merge) frees() (size int64) {
 type measures struct {
 	// of is the version itself. A copy has other tables.
 	of *version
-	// rowBytes is as Stack.RowBytes. All is the space that those rows take, and live that of the ones which a reader would find.
-	rowBytes, all, live int64
+	// rowBytes is as Stack.RowBytes. All is the space that those rows take. Live is that of the ones which a reader
+	// would find, and dead that of the others, each as if its rows were in the worst compressed tables.
+	rowBytes, all, live, dead int64
 	// depth is as if no table were busy, or zero if there are too few for a merge.
 	depth float64
 	// files has that of each table, and large the tables that have FilterBytes.
@@ -102,6 +103,7 @@ func (v *version) measure() *measures {
 	if v.measures.of != v {
 		m := measures{of: v, rowBytes: v.tables.RowBytes(), indexBytes: v.tables.IndexBytes(), files: make([]*file, len(v.tables))}
 		m.all, m.live = packedBytes(v.tables, m.rowBytes), packedBytes(v.tables, v.rowBytes)
+		m.dead = packedBytes(v.tables, max(m.rowBytes-v.rowBytes, 0))
 		if len(v.tables) >= compactDepth {
 			_, m.depth = surveyor{}.deepest(v, math.MaxInt64)
 		}
@@ -116,9 +118,13 @@ func (v *version) measure() *measures {
 	return &v.measures
 }
 
+// mayHaveGarbage reports whether any row can be hidden by another, or belong to another shard.
+func (v *version) mayHaveGarbage() bool { return len(v.tables) > 1 || v.clipped }
+
+// garbage is the space that a whole merge can be expected to free.
 func (v *version) garbage() int64 {
-	if len(v.tables) < 2 && !v.clipped {
-		return 0 // no row hides another
+	if !v.mayHaveGarbage() {
+		return 0
 	}
 	return max(v.measure().all-v.measure().live, 0)
 }
@@ -138,7 +144,9 @@ type surveyor struct {
 	busy map[*table.Table]bool
 	// free is as Disk.Free, and merging the part of it that is taken for now.
 	free, merging int64
-	now           time.Time
+	// full is as given to SetFull.
+	full bool
+	now  time.Time
 	// allowed is the share of garbage, and urgency that of removing what is beyond it.
 	allowed, urgency float64
 }
@@ -228,12 +236,30 @@ func (s surveyor) deepest(v *version, limit int64) (m merge, depth float64) {
 	return m, depth
 }
 
-func (s surveyor) forGarbage(v *version) merge {
-	overdue := float64(v.garbage()) / max(s.allowed*float64(v.measure().live), leastGarbageBytes)
-	if v.garbage() > 0 { // rows that take next to no space must still be read past
-		overdue = max(overdue, float64(v.measure().rowBytes-v.rowBytes)/max(mostGarbage*float64(v.rowBytes), leastGarbageBytes))
+// garbageOverdue returns how many times over its limit a shard's garbage may be.
+func (s surveyor) garbageOverdue(v *version) float64 {
+	if !v.mayHaveGarbage() {
+		return 0
 	}
-	overdue = max(overdue, float64(v.skipped.Load())/float64(skippedTimes*max(v.measure().rowBytes, smallMergeBytes)))
+	m := v.measure()
+	deadRowBytes := float64(m.rowBytes - v.rowBytes)
+	dead, allowed := float64(m.dead), s.allowed
+	if s.full {
+		// Even within one table, the rows that were removed may be those that did not compress.
+		dead, allowed = min(deadRowBytes, float64(m.all)), leastGarbage
+	}
+	overdue := dead / max(allowed*float64(m.live), leastGarbageBytes)
+	// Rows that take next to no space must still be read past.
+	overdue = max(overdue, deadRowBytes/max(mostGarbage*float64(v.rowBytes), leastGarbageBytes))
+	if v.clipped && m.rowBytes > smallMergeBytes {
+		// Until it is merged, every copy of the shard must unpack its tables and pack them again.
+		overdue = max(overdue, 1)
+	}
+	return overdue
+}
+
+func (s surveyor) forGarbage(v *version) merge {
+	overdue := max(s.garbageOverdue(v), float64(v.skipped.Load())/float64(skippedTimes*max(v.measure().rowBytes, smallMergeBytes)))
 	if overdue < 1 || slices.ContainsFunc(v.tables, func(t *table.Table) bool { return s.busy[t] }) {
 		return merge{}
 	}

@@ -67,6 +67,8 @@ type Store struct {
 	cache   *table.Cache
 	// compresses means that the cluster reads table.Compressed.
 	compresses atomic.Bool
+	// full is as given to SetFull.
+	full atomic.Bool
 	// openFiles has each *file with a handle as a key.
 	openFiles sync.Map
 	lastFile  atomic.Uint64

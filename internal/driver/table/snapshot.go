@@ -90,17 +90,42 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	for i := 0; i < len(asTheyAre) && writeErr == nil && readErr == nil; i++ {
 		writeErr, readErr = asTheyAre[i].send(w)
 	}
-	for i := 0; i < len(s.Newer) && writeErr == nil && readErr == nil; i++ {
-		send := rowSender(w, h.Format)
-		s.Newer[i].All(func(c rows.Change) bool {
-			writeErr = send(c.Key, c.Value)
-			return writeErr == nil
-		})
-	}
 	if writeErr != nil || readErr != nil {
 		return writeErr, readErr
 	}
-	return stored(rowSender(w, h.Format))
+	if !h.packsRows() {
+		return sendRows(w, h.Format, s.Newer, stored)
+	}
+	packer := newPacker(w)
+	defer packer.release()
+	writeErr, readErr = sendRows(packer, h.Format, s.Newer, stored)
+	if writeErr != nil || readErr != nil {
+		return writeErr, readErr
+	}
+	return packer.Close(), nil
+}
+
+// packsRows reports whether a Zstandard stream follows the tables.
+func (h *header) packsRows() bool {
+	return h.Format >= PackedRows && slices.ContainsFunc(h.Newer, func(count int) bool { return count > 0 })
+}
+
+// rowSource visits rows in order, as Stack.All does.
+type rowSource func(visit func(key, value []byte) error) (visitErr, readErr error)
+
+// sendRows writes the layers that no table has yet, and then the stored rows that do not travel as tables.
+func sendRows(w io.Writer, format Format, newer []*rows.Layer, stored rowSource) (writeErr, readErr error) {
+	for _, layer := range newer {
+		send := rowSender(w, format)
+		layer.All(func(c rows.Change) bool {
+			writeErr = send(c.Key, c.Value)
+			return writeErr == nil
+		})
+		if writeErr != nil {
+			return writeErr, nil
+		}
+	}
+	return stored(rowSender(w, format))
 }
 
 // rowSender returns a function that sends the next row of one layer.
@@ -132,6 +157,14 @@ func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
 			return nil, err
 		}
 		stored = append(stored, t)
+	}
+	if h.packsRows() {
+		unpacker, err := newUnpacker(r)
+		if err != nil {
+			return nil, err
+		}
+		defer unpacker.release()
+		r = unpacker.rows
 	}
 	for _, count := range h.Newer {
 		if err := w.receiveRows(h.Format, count, r); err != nil {

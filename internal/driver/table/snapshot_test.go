@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -52,6 +53,29 @@ func TestASnapshotArrivesWholeInAFormatThatItsReceiverTakes(t *testing.T) {
 			if slices.Max(stored) <= takes && arrived.Tables[2:].Size() != s.Tables.Size() {
 				t.Errorf("tables in %v were rewritten for a receiver of %d", stored, takes)
 			}
+		}
+	}
+}
+
+func TestRowsTravelNoLargerThanTheyAreStored(t *testing.T) {
+	layer := rows.NewLayer()
+	for i := range 2000 {
+		value := fmt.Appendf(nil, `{"sku":"tea-%d","name":"Green tea, large","quantity":1},`, i)
+		layer.Set(rows.Change{Key: fmt.Appendf(nil, "order:%06d", i), Value: bytes.Repeat(value, 20)})
+	}
+	w := NewWriter(&memFile{}, Newest, nil)
+	must(t, w.AddLayer(layer))
+	tables, err := w.End(nil)
+	must(t, err)
+	for name, s := range map[string]*Snapshot{
+		"a clipped table": {Tables: tables, Only: []rows.Span{{Lo: []byte("a"), Hi: []byte("z")}}},
+		"unstored rows":   {Newer: []*rows.Layer{layer}},
+	} {
+		stream := sent(t, s, Newest)
+		arrived, err := NewWriter(&memFile{}, Newest, nil).Receive(bytes.NewReader(stream))
+		must(t, err)
+		if int64(len(stream)) > tables.Size() || arrived.Tables.RowBytes() != tables.RowBytes() {
+			t.Errorf("%s: %d bytes in a table travel as %d, and bring %d bytes of rows", name, tables.Size(), len(stream), arrived.Tables.RowBytes())
 		}
 	}
 }
