@@ -13,7 +13,7 @@ import (
 type exportCommand struct {
 	To             string `placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
 	For            string `default:"valkey" enum:"valkey,valkey-9.1,redis" help:"What will load the file: valkey, valkey-9.1 for that or later, or redis. It matters only if fields of hashes expire, and for rare streams."`
-	AcceptDataLoss bool   `help:"Export without the keys of the shards that 'recover' has recreated empty."`
+	AcceptDataLoss bool   `help:"Export without the keys that 'recover' gave up."`
 	outflowFlags
 	copyFlags
 	s3WriteFlags

@@ -31,6 +31,7 @@ const Format8 Format = 8
 // Format9 is the first format that release 0.10 (15192338) does not read. Format8 is that release's. These wait behind it:
 //
 //   - a planner's retirement of a machine
+//   - the row with the hashes that a recovered shard has lost, and the command _regained
 const Format9 Format = 9
 
 // Formats is the range that a release can work in.

@@ -9,6 +9,22 @@ type Mender interface {
 	Inspect(span rows.Span, done func(Mend))
 	// Verify reads all of a shard's stored rows, so that Damaged knows of any bad block. It calls done as Inspect does.
 	Verify(span rows.Span, done func())
+	// Unearth reads what it can of some spans of one shard, which must be in order. It blocks, and returns the oldest stratum first.
+	Unearth(spans []rows.Span) []Stratum
+}
+
+// Stratum is the changes that were stored together. A later stratum hides an earlier one's rows.
+type Stratum struct {
+	// Rows has the rows and deletions that can be read, and Gaps stand for the others.
+	Rows *rows.Layer
+	Gaps []Gap
+}
+
+// Gap is a bad block.
+type Gap struct {
+	rows.Span
+	// MayHold returns false only if the block has no row with some key, or with some prefix of cluster.RowPrefixLen bytes.
+	MayHold func(keyOrPrefix []byte) bool
 }
 
 // Mend is a shard's rows as they were inspected. It needs one call of Finish or Abandon.

@@ -132,9 +132,12 @@ type ReplicaFacts struct {
 	// Unreadable means that some of its stored rows cannot be read, so no copy can be made of it.
 	Unreadable bool `cbor:",omitempty"`
 	// Remnant means that it has bad blocks, and that a shard can be rebuilt from its other rows.
-	// LostHashes are those that this gives up. They are known once the replica has been verified.
+	// LostHashes have all the keys that this gives up. They are known once the replica has been verified.
 	Remnant    bool                `cbor:",omitempty"`
 	LostHashes []cluster.HashRange `cbor:",omitempty"`
+	// DroppedTags counts the tags among those that go though they have readable rows, and DroppedBytes those rows.
+	DroppedTags  int64 `cbor:",omitempty"`
+	DroppedBytes int64 `cbor:",omitempty"`
 	// Hollow means that it has only a vote, and no rows: it has missed the split that made its shard.
 	Hollow bool `cbor:",omitempty"`
 	// Relic means that it is Hollow, but has rows from before the split, which are readable or a Remnant.

@@ -25,6 +25,7 @@ type holedDisk struct {
 func (*holedDisk) Damaged(rows.Span) bool                      { return true }
 func (d *holedDisk) Inspect(_ rows.Span, done func(disk.Mend)) { d.inspected = done }
 func (d *holedDisk) Verify(_ rows.Span, done func())           { d.verified = append(d.verified, done) }
+func (*holedDisk) Unearth([]rows.Span) []disk.Stratum          { return nil }
 func (*holedDisk) Holes() []rows.Span                          { return []rows.Span{{Hi: []byte{1}}} }
 func (d *holedDisk) Finish([]disk.Patch, func(error))          { d.events = append(d.events, "finish") }
 func (d *holedDisk) Lacks() []rows.Span                        { return d.lacks }

@@ -13,7 +13,7 @@ import (
 )
 
 // When a shard's last copy has bad blocks, a recovery rebuilds the shard from the remnant: all rows but those of the
-// hashes that the blocks touch. Whole hashes go, so that no collection or tag is left in part.
+// tags that may lie in the blocks (sift.go). Whole tags go, so that no collection is left in part.
 // The remnant is read into memory and counted afresh. One checkpoint then stores it in place of the damaged rows.
 // A relic is always rebuilt in this way, since a bad block may have spoilt the count that made it.
 
@@ -22,11 +22,24 @@ var errNewDamage = errors.New("the replica has a bad block that the plan did not
 // keepsRemnants reports whether every node knows that a relic's totals may be wrong.
 func (h *Host) keepsRemnants() bool { return h.Format >= cluster.Format8 }
 
-// findLostHashes notes the hashes that a damaged replica cannot read, and then calls done.
+// loss is what a rebuild from a damaged replica would give up.
+type loss struct {
+	// hashes have every key that may be lost, also those that are only in bad blocks.
+	hashes []cluster.HashRange
+	// The tags that have readable rows, and would be dropped with them.
+	tags, bytes int64
+}
+
+// findLostHashes notes what a damaged replica cannot read, and then calls done.
 func (r *Replica) findLostHashes(done func()) {
 	r.Inspect(func(found disk.Mend) {
-		r.lostHashes = hashesOf(found.Holes(), r.hashes)
+		r.loss = loss{hashes: hashesOf(found.Holes(), r.hashes)}
 		found.Abandon()
+		if r.phase == running {
+			holes := spansOf(r.loss.hashes)
+			readable := sift(withUnstored(r.host.Disk.(disk.Mender).Unearth(holes), r, holes))
+			r.loss.tags, r.loss.bytes = readable.droppedTags, readable.droppedBytes
+		}
 		done()
 	})
 }
@@ -54,24 +67,48 @@ func hashesOf(holes []rows.Span, shard cluster.HashRange) (lost []cluster.HashRa
 	return lost
 }
 
-// remnant is the stored rows of a replica outside its lost hashes.
+func spansOf(ranges []cluster.HashRange) (spans []rows.Span) {
+	for _, hashes := range ranges {
+		spans = append(spans, hashes.Span())
+	}
+	return spans
+}
+
+// withUnstored puts a replica's changes that no checkpoint has on top of its stored strata.
+func withUnstored(stored []disk.Stratum, r *Replica, spans []rows.Span) []disk.Stratum {
+	unstored := rows.NewLayer()
+	applied := r.serving.AppliedOver(rows.Empty{})
+	for _, span := range spans {
+		rows.ScanAll(applied, span, func(key, value []byte) bool {
+			unstored.Set(rows.Change{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			return true
+		})
+	}
+	return append(stored, disk.Stratum{Rows: unstored})
+}
+
+// remnant is the stored rows of a replica that can be read.
 type remnant struct {
+	// stored has the rows of the sound spans, and strata those among the lost hashes.
 	sound  []rows.Span
 	stored *rows.Layer
+	lost   []cluster.HashRange
+	strata []disk.Stratum
 }
 
 func readRemnant(r *Replica, lost []cluster.HashRange) (*remnant, error) {
-	var holes []rows.Span
-	for _, hashes := range lost {
-		holes = append(holes, hashes.Span())
-	}
-	_, sound := rows.Part([]rows.Span{r.span}, holes)
+	m := &remnant{lost: r.hashes.Clip(lost)}
+	holes := spansOf(m.lost)
+	_, m.sound = rows.Part([]rows.Span{r.span}, holes)
 	snapshot := r.host.Disk.Snapshot(r.span)
-	stored := copyRows(snapshot, sound)
+	m.stored = copyRows(snapshot, m.sound)
 	if snapshot.Close() != nil {
 		return nil, errNewDamage
 	}
-	return &remnant{sound, stored}, nil
+	if len(holes) > 0 {
+		m.strata = r.host.Disk.(disk.Mender).Unearth(holes)
+	}
+	return m, nil
 }
 
 func copyRows(from rows.Reader, spans []rows.Span) *rows.Layer {
@@ -86,10 +123,18 @@ func copyRows(from rows.Reader, spans []rows.Span) *rows.Layer {
 }
 
 // fill gives a rebuilt replica the remnant, with the changes that the old replica has applied to it.
-func (m *remnant) fill(rebuilt, old *Replica) {
-	applied := old.serving.AppliedOver(&rows.Overlay{Top: m.stored, Base: rows.Empty{}})
-	kept, _ := rows.Part(m.sound, []rows.Span{rebuilt.span}) // the old replica may have split since it was read
-	changes := rebuilt.serving.Refill(copyRows(applied, kept))
+// Recreated is that of the shard's configuration before this recovery.
+func (m *remnant) fill(rebuilt, old *Replica, recreated bool) {
+	// The old replica may have split since it was read.
+	sound, _ := rows.Part(m.sound, []rows.Span{rebuilt.span})
+	lost := rebuilt.hashes.Clip(m.lost)
+
+	all := copyRows(old.serving.AppliedOver(&rows.Overlay{Top: m.stored, Base: rows.Empty{}}), sound)
+	sift(withUnstored(m.strata, old, spansOf(lost))).kept.Within(rebuilt.span).All(func(c rows.Change) bool {
+		all.Set(c)
+		return true
+	})
+	changes := rebuilt.serving.Refill(all, lost, recreated)
 	rebuilt.applyNormal(&raftpb.Entry{Index: new(rebuilt.state.Applied), Term: new(rebuilt.state.AppliedTerm), Data: changes})
 	rebuilt.refilled = true
 }

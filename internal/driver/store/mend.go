@@ -35,6 +35,19 @@ func (s *Store) Inspect(span rows.Span, done func(disk.Mend)) {
 	})
 }
 
+// Unearth implements disk.Mender. Each table is a stratum.
+func (s *Store) Unearth(spans []rows.Span) (strata []disk.Stratum) {
+	if len(spans) == 0 {
+		return nil
+	}
+	stored := s.Snapshot(spans[0]).(*Snapshot)
+	defer stored.Close()
+	for _, t := range slices.Backward(stored.tables) {
+		strata = append(strata, t.Unearth(spans))
+	}
+	return strata
+}
+
 // goOn waits until some more bytes may be read or written, and reports whether they are still wanted.
 func (m *mend) goOn(bytes int) bool {
 	if m.unpaced += bytes; m.unpaced >= paceBytes {

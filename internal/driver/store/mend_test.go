@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -153,4 +154,24 @@ func TestVerifyFindsABlockThatNothingHasRead(t *testing.T) {
 	f.wantDamaged()
 	verify()
 	f.wantDamaged(0)
+}
+
+func TestTheFilterOfABadBlockIsUnearthedWithTheOtherRows(t *testing.T) {
+	f := newFiller(t, roomy{vfs.NewMem()}, Options{segmentBytes: 2 * blockBytes})
+	f.write(1, between(0, 2000), 1000)
+	changed := []int{3, 1000, 1997}
+	f.write(1, changed, 100)
+	f.harm(0, func(int64) int64 { return 20 })
+
+	strata := f.Unearth([]rows.Span{testMap.Span(0)})
+	if len(strata) != 2 || strata[0].Rows.Len() != 2000 || len(strata[0].Gaps) != 0 || len(strata[1].Gaps) != 1 {
+		t.Fatalf("the strata are %+v", strata)
+	}
+	gap := strata[1].Gaps[0]
+	for n := range 2000 {
+		key := rowKey(0, n)
+		if suspect := gap.Contains(key) && gap.MayHold(key); suspect != slices.Contains(changed, n) {
+			t.Errorf("that row %d may be in the bad block is %v", n, suspect)
+		}
+	}
 }

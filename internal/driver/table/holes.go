@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -111,4 +114,47 @@ func (s Stack) Within(spans []rows.Span, visit func(key, value []byte) error) (v
 		}
 	}
 	return visitErr, readErr
+}
+
+// Unearth returns what can be read of some spans, which must be in order, and what the filters tell of the rest.
+func (t *Table) Unearth(within []rows.Span) disk.Stratum {
+	found := disk.Stratum{Rows: rows.NewLayer()}
+	var holes []rows.Span
+	for part := range t.Parts {
+		inPart, _ := t.findHoles(part, within, func(int) bool { return true })
+		for _, hole := range inPart {
+			found.Gaps = append(found.Gaps, disk.Gap{Span: hole, MayHold: t.readFilter(part)})
+		}
+		holes = append(holes, inPart...)
+	}
+	_, sound := rows.Part(within, rows.Join(holes))
+	_, err := Stack{t}.Within(sound, func(key, value []byte) error {
+		found.Rows.Set(rows.Change{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		return nil
+	})
+	if err != nil { // a block has gone bad meanwhile
+		for _, span := range within {
+			found.Gaps = append(found.Gaps, disk.Gap{Span: span, MayHold: mayHoldAll})
+		}
+	}
+	return found
+}
+
+func mayHoldAll([]byte) bool { return true }
+
+// readFilter returns the test of a part's filter, or one that passes all if that cannot be read.
+func (t *Table) readFilter(part int) (mayHold func(keyOrPrefix []byte) bool) {
+	x, err := t.index(part)
+	if err != nil {
+		return mayHoldAll
+	}
+	f := x.filter()
+	at, end := t.filterBlock(part, x)
+	if at < end {
+		f, err = t.load(at, end, 0)
+	}
+	if err != nil || len(f) < lineBytes {
+		return mayHoldAll
+	}
+	return func(keyOrPrefix []byte) bool { return f.mayHold(xxhash.Sum64(keyOrPrefix)) }
 }

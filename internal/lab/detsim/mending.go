@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
@@ -54,6 +55,34 @@ func (d *drive) Inspect(span rows.Span, done func(disk.Mend)) {
 	m := &mend{drive: d, span: span, bad: d.badBlockIn(span), inspected: d.clone()}
 	d.mends = append(d.mends, m)
 	d.Verify(span, func() { done(m) })
+}
+
+// Unearth has one stratum, with a filter that never errs.
+func (d *drive) Unearth(spans []rows.Span) []disk.Stratum {
+	if len(spans) == 0 {
+		return nil
+	}
+	found := disk.Stratum{Rows: rows.NewLayer()}
+	stored := d.clone()
+	var holes []rows.Span
+	if bad := d.badBlockIn(spans[0]); bad != nil {
+		holes = []rows.Span{bad.hole}
+		held := map[string]bool{}
+		stored.Scan(bad.hole, func(key, _ []byte) bool {
+			held[string(key)] = true
+			held[string(key[:cluster.RowPrefixLen])] = true
+			return true
+		})
+		found.Gaps = []disk.Gap{{Span: bad.hole, MayHold: func(keyOrPrefix []byte) bool { return held[string(keyOrPrefix)] }}}
+	}
+	_, sound := rows.Part(spans, holes)
+	for _, span := range sound {
+		stored.Scan(span, func(key, value []byte) bool {
+			found.Rows.Set(rows.Change{Key: slices.Clone(key), Value: append([]byte{}, value...)})
+			return true
+		})
+	}
+	return []disk.Stratum{found}
 }
 
 // store applies one change of a checkpoint.

@@ -71,7 +71,15 @@ func (c *cradle) recoverBesideABadBlock(half cluster.ShardID, row int, story fun
 	c.supplyMissingPools()
 	c.awaitHealth("after a recovery", healTime)
 
-	touched := cluster.HashRange{First: cluster.RowHash(hole.Lo), Last: cluster.RowHash(hole.Hi)}
+	spoilt := cluster.RowHash(hole.Lo)
+	for _, shard := range c.shards() {
+		config := c.leader(shard).replicas[shard].replica.Config()
+		lost := slices.ContainsFunc(named, c.spec.Hashes(shard, config.Depth).Overlaps)
+		if lost != config.Recreated() {
+			fail("a recovery marks other shards than it takes keys from", "shard %d, of the hashes %x", shard, named)
+		}
+	}
+	touched := cluster.HashRange{First: spoilt, Last: cluster.RowHash(hole.Hi)}
 	for _, key := range keys {
 		hash := cluster.Hash([]byte(key))
 		owner := parent
@@ -81,10 +89,12 @@ func (c *cradle) recoverBesideABadBlock(half cluster.ShardID, row int, story fun
 		switch {
 		case !slices.ContainsFunc(named, func(r cluster.HashRange) bool { return r.Has(hash) }):
 			c.expect("a recovery loses a key that it has not named", owner, "RPUSH "+key+" x", ":3")
-		case touched.Has(hash):
+		case hash == spoilt:
 			c.expect("a recovery keeps part of a key", owner, "RPUSH "+key+" x", ":1")
+		case touched.Has(hash):
+			c.expect("a recovery gives up a key that has no row in the bad block", owner, "RPUSH "+key+" x", ":3")
 		default:
-			fail("a recovery gives up a key that its survivor could read", "%s", key)
+			fail("a recovery names a key that is far from the bad block", "%s", key)
 		}
 	}
 }

@@ -99,6 +99,9 @@ func (r *Recovery) String() string {
 		if len(repair.Discards) > 0 && repair.Loss != PartLost {
 			how += ", and delete its damaged copies on " + r.list(repair.Discards)
 		}
+		if from.DroppedTags > 0 {
+			how += fmt.Sprintf(", and drop the readable rest of %d tags (%d bytes) that may have data in its bad blocks", from.DroppedTags, from.DroppedBytes)
+		}
 		lines = append(lines, fmt.Sprintf("%s; %v.", how, repair.Loss))
 	}
 	lines = append(lines, r.describeStranded()...)

@@ -125,7 +125,7 @@ func (m *Manifest) CheckWhole() error {
 	switch undecided := slices.IndexFunc(m.Shards, func(f ShardFile) bool { return f.Undecided }); {
 	case len(missing) > 0:
 	case m.emptied() != nil:
-		return fmt.Errorf("%w: it lacks the keys that were lost with the shards which `spotkv recover` recreated (--hashes %v)", ErrPartial, m.emptied())
+		return fmt.Errorf("%w: it lacks the keys that `spotkv recover` gave up (--hashes %v)", ErrPartial, m.emptied())
 	case undecided >= 0:
 		return fmt.Errorf("%w: shard %d may lack its part of a transaction", ErrPartial, m.shardAt(undecided))
 	case m.Cut != nil:

@@ -95,7 +95,7 @@ func TestAnExportFailsWithoutTheKeysOfARecreatedShard(t *testing.T) {
 	_, err := testOptions.export(t.Context(), sampleSpec, copyFunc(func(_ context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 		return Copied{Emptied: shard == 2}, w.begin()
 	}), NewFile{path: path}, rdb.Valkey)
-	wantError(t, err, "recreated")
+	wantError(t, err, "gave up")
 	if _, err := os.Stat(path); err == nil {
 		t.Error("it has left a file")
 	}

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/replica"
+	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
@@ -73,4 +75,46 @@ func TestNoBackupIsWholeUntilARecreatedShardIsRefilledOrGivenUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// loseKeys does to a shard what a recovery beside a bad block does, but for dropping the keys.
+func loseKeys(t *testing.T, shard *commandtest.Shard, lost ...cluster.HashRange) {
+	call := &eval.Call{Span: shard.Span, Writable: true, Format: cluster.Format9}
+	call.Tx.Begin(rows.Overlay{Top: shard.Rows, Base: rows.Empty{}})
+	new(command.Evaluator).NoteLost(call, lost, shard.Recovery != 0)
+	must(t, call.Err)
+	shard.Recovery += 7
+}
+
+func TestNoBackupIsWholeUntilTheKeysOfBadBlocksReturn(t *testing.T) {
+	first := sampleSpec.Hashes(2, 0).First
+	one, two := cluster.HashRange{First: first + 100, Last: first + 199}, cluster.HashRange{First: first + 500, Last: first + 599}
+	place, shards := Dir(t.TempDir()), commandtest.NewCluster(int(sampleSpec.Shards))
+	write(t, shards, "set", "key", "tea")
+	restore := func(hashes ...cluster.HashRange) {
+		from, err := Newest(t.Context(), place, false, testOptions)
+		must(t, err)
+		m, err := ReadManifest(t.Context(), from, testOptions)
+		must(t, err)
+		_, err = m.Restore(t.Context(), from, shards, Keep, Options{Hashes: hashes})
+		must(t, err)
+	}
+	lacks := func(hashes ...cluster.HashRange) {
+		t.Helper()
+		wantError(t, backUpRows(t, shards, place), "(--hashes "+Hashes(hashes).String()+")")
+	}
+	must(t, backUpRows(t, shards, place))
+
+	loseKeys(t, shards.Shard(2), one)
+	lacks(one)
+	loseKeys(t, shards.Shard(2), two)
+	lacks(one, two)
+	restore(two)
+	lacks(one)
+	restore(one)
+	must(t, backUpRows(t, shards, place))
+
+	must(t, AcceptLosses(t.Context(), shards, testOptions))
+	loseKeys(t, shards.Shard(2), two)
+	lacks(two)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/spotkv/spotkv/internal/driver/snapshot"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -86,8 +85,10 @@ type Copied struct {
 	// Recovery is that of its configuration. Release 0.8 leaves it out, so only Unrecovered says that there was none.
 	Recovery    cluster.ReplicaID `json:"recovery,omitempty"`
 	Unrecovered bool              `json:"unrecovered,omitempty"`
-	// Emptied means that a recovery had recreated the shard, and that its keys were neither restored nor given up.
-	Emptied bool `json:"emptied,omitempty"`
+	// Emptied means that a recovery had taken keys from the shard, and that those were neither restored nor given up.
+	// Lost has their hashes, in the form of Hashes. Release 0.10 leaves it out.
+	Emptied bool   `json:"emptied,omitempty"`
+	Lost    string `json:"lost,omitempty"`
 	// Events is its notify-keyspace-events.
 	Events command.EventKinds `json:"events,omitempty"`
 	Contents
@@ -297,7 +298,9 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if err != nil {
 		return c, err
 	}
-	c.Emptied = from.state.Config.Recreated() && !ingest.IsRefilled(settled, span)
+	if from.state.Config.Recreated() {
+		c.noteAwaited(settled, at.Spec.Hashes(at.Request.Shard, c.Depth))
+	}
 	exporter := &command.Exporter{Rows: settled, Lead: at.Lead, Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))

@@ -19,7 +19,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/ingest"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/rdb/rdbtest"
 )
 
@@ -532,7 +532,8 @@ func TestACutOverShowsThatARecreatedShardHasItsKeysBack(t *testing.T) {
 	r := b.follow(named(source))
 	must(t, b.cutOver(named(source), false))
 	await(t, "the follower to end", r.hasEnded)
-	if !ingest.IsRefilled(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}, shard.Span) {
+	hashes := cluster.HashRange{First: cluster.RowHash(shard.Span.Lo), Last: cluster.AllHashes.Last}
+	if keyspace.Awaited(&rows.Overlay{Top: shard.Rows, Base: rows.Empty{}}, hashes) != nil {
 		t.Error("every backup of the cluster would be partial")
 	}
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
@@ -33,7 +34,7 @@ func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (
 func (e *Evaluator) Divide(c *eval.Call, d *eval.Division, step eval.DivisionStep) {
 	x := e.begin(c)
 	defer survive(x, &c.Err)
-	x.Divide(d, step, keyspace.PactName, leasesName, keyspace.RefilledName, horizonName)
+	x.Divide(d, step, keyspace.PactName, leasesName, keyspace.RefilledName, keyspace.LostName, horizonName)
 	x.Call = nil
 }
 
@@ -42,6 +43,14 @@ func (e *Evaluator) Recount(c *eval.Call) {
 	x := e.begin(c)
 	defer survive(x, &c.Err)
 	x.Recount()
+	x.Call = nil
+}
+
+// NoteLost implements eval.Evaluator.
+func (e *Evaluator) NoteLost(c *eval.Call, lost []cluster.HashRange, recreated bool) {
+	x := e.begin(c)
+	defer survive(x, &c.Err)
+	c.Err = x.NoteLost(lost, recreated)
 	x.Call = nil
 }
 

@@ -13,6 +13,7 @@ func init() {
 	command.RegisterHidden("_restore", -3, command.Write, none, restoreStep)
 	command.RegisterHidden("_runner", 2, reads, none, swapRunner)
 	command.RegisterHidden("_refilled", 2, command.Write|command.PassesDoor, none, noteRefilled)
+	command.RegisterHidden("_regained", 2, command.Write|command.PassesDoor, none, noteRegained)
 	command.RegisterHidden("_recovery", 1, reads, none, tellRecovery)
 	command.RegisterHidden("_stamps", -2, reads, none, tellStamps)
 	command.RegisterHidden("_foreign", 3, reads, none, foreignStamps)

@@ -31,6 +31,8 @@ var (
 	PactName = []byte{OfFollow}
 	// RefilledName names the row that says that a recreated shard has its keys again. A child inherits it.
 	RefilledName = []byte{OfNote, 'r'}
+	// LostName names the row with the hashes whose keys such a shard awaits, if those are not all. A child inherits it.
+	LostName = []byte{OfNote, 'a'}
 	// SealName names the row by which a restore notices a flush, since every step of one deletes it.
 	SealName = []byte{OfMark, 0, 0}
 )

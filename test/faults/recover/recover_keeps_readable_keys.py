@@ -1,7 +1,7 @@
 """Four of five voters are lost, and the survivor has a bad block. The operator runs `recover --discard-damaged`.
 
 Right: only the keys near that block are gone, no hash is left in part, the counts agree, and the flags that the plan
-prints bring the rest back from a backup without undoing later writes.
+prints bring the rest back from a backup without undoing later writes. Until then, backups are partial.
 Control: the block is sound.
 """
 import glob
@@ -56,7 +56,7 @@ def story():
     gone = missing(client)
     expect(gone <= (0 if CONTROL else 10), f"one bad block cost {gone} of {2 * KEYS} keys")
     done_again = fleet.command("backup", "--to", fleet.path("after"))
-    expect(done_again.returncode == 0, f"the rebuilt shard has no backup: {done_again.stderr}")
+    expect(done_again.returncode == (0 if CONTROL else 1), f"with {gone} keys gone a backup exited with {done_again.returncode}: {done_again.stderr}")
     if CONTROL:
         return "no key is gone"
 
@@ -67,6 +67,8 @@ def story():
     restored = fleet.command("restore", "--from", fleet.path("before"), *flags[0].split())
     expect(restored.returncode == 0, f"the restore failed: {restored.stderr}")
     expect(missing(client) == len(deleted), "the restore did not bring back just the lost keys")
+    whole = fleet.command("backup", "--to", fleet.path("restored"))
+    expect(whole.returncode == 0, f"the restored shard has no backup: {whole.stderr}")
     return f"{gone} of {2 * KEYS} keys were lost, and restored"
 
 

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -34,13 +35,17 @@ func (s *Shard) DivideNow() (division *entry.Division, exact bool) {
 }
 
 // Refill gives a shard that has not started all its rows. It returns the entry that makes the shard's totals agree with them.
-func (s *Shard) Refill(all *rows.Layer) (changes []byte) {
+// That also records which hashes have lost keys, as in eval.Evaluator's NoteLost.
+func (s *Shard) Refill(all *rows.Layer, lost []cluster.HashRange, recreated bool) (changes []byte) {
 	s.forgetFeedRows(all)
 	s.recent.Top = all
 	s.ledger.Place = nil
 	written := rows.NewLayer()
 	call := s.stoppedCall(written, rows.Empty{})
 	s.front.Evaluator.Recount(call)
+	if call.Err == nil && len(lost) > 0 {
+		s.front.Evaluator.NoteLost(call, lost, recreated)
+	}
 	if call.Err != nil {
 		panic(call.Panic) // no read can fail, so this is a bug
 	}
