@@ -14,9 +14,27 @@ Every saved write must reach the feed, whatever command made it, also one that i
 | How does a value get into the log? | Once. The change's row refers to the tail of the key's row in the same entry | Twice, which doubles what a write sends to each replica |
 | Where do unshipped changes live? | As rows of the shard. Fresh ones wait in a queue beside the memory table until a checkpoint, and most are trimmed before that | In the log, which would then be kept for the shipper, and is not part of a copy. Or in the memory table at once, which costs an insertion and a tombstone each |
 | The shipper is away | A node bounds its backlog, and its leaders drop the largest. That leaves a hole in their numbers | To refuse or slow writes |
-| A request that changes over 18 MiB | A record that says that it is lost | To split it over entries, which would need a second kind of transaction |
+| A request that changes over 18 MiB | A client's is refused. A restore's gets a record that says that it is lost | To split it over entries, which would need a second kind of transaction. Until 0.10 a client's was lost too, which stopped every reader and the second region |
 
 `TestTheFeedRebuildsEveryKey` rebuilds every key from the records of random commands, and another test fails if some writing command is never drawn for it.
+
+## One record for each request
+
+Up to 0.10 the "request" above was the shard's call, which may be a pipeline or a train of many clients. So [confirmed writes had no record](bugs/feed-merges-writes.md).
+Within one shard the cure is to capture after each command of the body. A train is harder: its commands run at the prepare, and its records are made at the commit.
+
+| Option for trains | Verdict |
+|---|---|
+| Never put two writes of one key in a train while the feed is on | Not built. Trains exist for hot keys, each of which would fall to one transaction for every two saved rounds |
+| Capture after every command of a share, with no help from the gateway | Not built. A `MULTI` that deletes a key and writes it anew would get a `del` line for a key that no reader ever saw absent |
+| Stage every record whole | Not built. It doubles the staged bytes of every write across shards, and so halves their limit |
+| The gateway marks each request's end. A key that one request writes is left to the commit, and all records of a key that several write are staged | Chosen. Only hot keys pay, and a share without marks is staged as 0.10 did, so an older leader can commit it |
+
+A wrong guess: the commit returned early if it had changed no key's row. A train of `SET` and `DEL` changes none, and has two records.
+
+A renamed collection's rows may not be in the image on which a train runs. If a second request of that train changes the key, the shard refuses the train, and the gateway sends its requests apart.
+
+Edits could have left their key out, since the record has it. That needs a new kind of record, and moves the growth to each reader, whose lines and commands must name the key. Joining them costs neither.
 
 ## Bugs that the tests found
 

@@ -1,6 +1,7 @@
 """What the checks of the feed share: a place, a shipper, a consumer that rebuilds the keys in Valkey, and writers of every type.
 
 With MINIO=1 the place is a bucket of a real `minio`, so the story must be private. Otherwise it is a directory."""
+import collections
 import datetime
 import lib
 from lib import *
@@ -59,6 +60,7 @@ class Consumer:
 
     def __init__(self, feed):
         self.feed, self.valkey, self.position, self.gaps, self.lines = feed, Valkey(settings="appendonly no\n"), "", [], 0
+        self.states = collections.Counter()
         self.checkpoint = feed.fleet.path(f"checkpoint-{self.valkey.port}")
 
     def catch_up(self, *flags):
@@ -72,6 +74,8 @@ class Consumer:
                 self.gaps.append(line)
             else:
                 commands += [("SELECT", line["db"]), *commands_of(line)]
+            if line["op"] == "set" and line["key"].startswith("state:"):
+                self.states[line["key"], line["after"]] += 1
         for i in range(0, len(commands), 1000):
             for command, reply in zip(commands[i:i + 1000], self.valkey.pipeline(commands[i:i + 1000])):
                 expect(self.gaps or not isinstance(reply, Err), f"the feed's {command!r:.100} gave {reply}")
@@ -164,11 +168,21 @@ def any_write(names=60):
     return [("SELECT", r(2)), *([("MULTI",), *some, ("EXEC",)] if r(4) == 0 else some)]
 
 
+def state_writes():
+    """Some requests, each as its commands, that give a few keys of database 0 values which no other write has."""
+    write = lambda n: ("SET", f"state:{n}", uuid.uuid4().hex)
+    one = lambda: [write(random.randrange(4))]
+    several = lambda: [("MULTI",), *map(write, random.sample(range(4), 2)), ("EXEC",)]
+    return [random.choice((one, several))() for _ in range(random.randrange(1, 8))]
+
+
 class Writers:
-    """While in the block, some connections send `any_write`. `saved` counts the pipelines without an error."""
+    """While in the block, some connections send `any_write` and `state_writes`.
+    `saved` counts the pipelines without an error, and `states` has the keys and values of the confirmed `state_writes`."""
 
     def __init__(self, port, connections=3, pause=0.005):
         self.port, self.connections, self.pause, self.saved = port, connections, pause, 0
+        self.states = []
 
     def __enter__(self):
         self.done = threading.Event()
@@ -181,6 +195,11 @@ class Writers:
         client = Client(self.port)
         while not self.done.wait(self.pause):
             self.saved += not any(isinstance(reply, Err) for reply in client.pipeline(any_write()))
+            requests = state_writes()
+            replies = iter(client.pipeline([("SELECT", 0), *[command for request in requests for command in request]])[1:])
+            for request in requests:
+                if [next(replies) for _ in request][-1] in ("OK", ["OK", "OK"]):
+                    self.states += [command[1:] for command in request if command[0] == "SET"]
 
     def __exit__(self, *_):
         self.done.set()

@@ -6,6 +6,7 @@ import "testing"
 const (
 	feedDiffers = "the feed does not rebuild a shard"
 	feedTorn    = "a prefix of the feed has half of a transaction"
+	feedOmits   = "the feed lacks a confirmed write, or has one twice"
 	feedHasGap  = "the feed has a gap without a cause"
 )
 
@@ -30,7 +31,9 @@ func TestFeedMutantsInSeeds(t *testing.T) {
 		"a commit is not captured": {feedDiffers,
 			edit{"redis/command/staged.go", "x.touchCommitted(start, edits)", "_, _ = start, edits"}},
 		"the sweep is not captured": {feedDiffers,
-			edit{"redis/command/upkeep.go", "cmp.Or(c.Err, x.capture())", "cmp.Or(c.Err)"}},
+			edit{"redis/command/upkeep.go", "\tx.capture()\n", ""}},
+		"a train's requests share their records": {feedOmits,
+			edit{"redis/txn/plan.go", "marksRequests: format >= cluster.Format9", "marksRequests: false && format >= cluster.Format9"}},
 		"a trim keeps its rows": {"a shard miscounts its bytes",
 			edit{"core/replica/serve/backlog.go", "row <= t.Row && (row < firstFresh", "row < t.Row && (row < firstFresh"}},
 	} {

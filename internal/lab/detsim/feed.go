@@ -195,6 +195,7 @@ func (w *world) endFeed() {
 	w.bootShipper() // which may have lost the cluster with its seeds
 	w.pass(2 * hold)
 	w.awaitMirror()
+	w.checkConfirmedStates()
 	w.checkRecoveriesNamed()
 	s.stopped = true
 	for _, shard := range w.shards() {

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -25,6 +26,7 @@ const (
 	feedOutOfOrder = "the feed has a key's changes out of order"
 	feedTorn       = "a prefix of the feed has half of a transaction"
 	feedHasGap     = "the feed has a gap without a cause"
+	feedOmits      = "the feed lacks a confirmed write, or has one twice"
 	backlogDropped = "state: a leader drops changes that were not shipped"
 	feedGapNamed   = "state: the feed names a gap"
 	feedHasTxn     = "state: the feed has a transaction of several parts"
@@ -33,6 +35,9 @@ const (
 
 // feedAccounts is how many accounts and queues the feed's own clients use. Their balances sum to zero, and the queues have queuedJobs.
 const feedAccounts, queuedJobs = 6, 12
+
+// The feed's clients give states to feedOrders keys.
+const feedOrders, feedOrderPrefix = 3, "placed-order:"
 
 func feedAccount(i int) string { return fmt.Sprint("fed-account:", i) }
 func feedQueue(i int) string   { return fmt.Sprint("fed-queue:", i%3) }
@@ -48,10 +53,15 @@ type feedReader struct {
 	silenced bool
 	// latest has the last change of each key.
 	latest map[feedtest.Name]fed.Change
+	// states counts the records of each state of an order, and confirmed has the states whose writes were confirmed.
+	states    map[string]int
+	confirmed []string
+	// statesSent numbers the states.
+	statesSent int
 }
 
 func (r *feedReader) start(place feed.Place) {
-	*r = feedReader{chain: feed.At(place, 1), mirror: feedtest.NewMirror(), latest: map[feedtest.Name]fed.Change{}}
+	*r = feedReader{chain: feed.At(place, 1), mirror: feedtest.NewMirror(), latest: map[feedtest.Name]fed.Change{}, states: map[string]int{}}
 }
 
 func (r *feedReader) knows(hash uint64) bool {
@@ -80,6 +90,10 @@ func (w *world) keepMoving(g *gateway, from *stream) {
 	if w.traffic.resting || !g.listens() {
 		return
 	}
+	if w.chance(0.3) {
+		w.sendStates(g)
+		return
+	}
 	pair, amount := w.rand.Perm(feedAccounts), fmt.Sprint(1+w.rand.IntN(1_000_000))
 	commands := pick(w,
 		[]command.Args{command.Words("DECRBY", feedAccount(pair[0]), amount), command.Words("INCRBY", feedAccount(pair[1]), amount)},
@@ -88,6 +102,43 @@ func (w *world) keepMoving(g *gateway, from *stream) {
 	g.process.post(func() {
 		stream.Run([]txn.Request{{Commands: commands, Exec: true, Proto: resp.RESP2}}, func([]txn.Result) {})
 	})
+}
+
+// sendStates sends a pipeline whose requests give a few orders states that no other request gives. Some requests set two orders.
+func (w *world) sendStates(g *gateway) {
+	r := &w.shipper.reader
+	requests, states := make([]txn.Request, 1+w.rand.IntN(5)), map[int][]string{}
+	for i := range requests {
+		requests[i] = txn.Request{Exec: true, Proto: resp.RESP2}
+		for _, order := range w.rand.Perm(feedOrders)[:1+w.rand.IntN(2)] {
+			r.statesSent++
+			key, state := fmt.Sprint(feedOrderPrefix, order), fmt.Sprint(r.statesSent)
+			requests[i].Commands = append(requests[i].Commands, command.Words("SET", key, state))
+			states[i] = append(states[i], key+" "+state)
+		}
+	}
+	stream := g.coordinator.NewStream()
+	g.process.post(func() {
+		merges := g.router.Format() < cluster.Format9
+		stream.Run(requests, func(results []txn.Result) {
+			for i, result := range results {
+				if !merges && bytes.HasSuffix(result.Reply, []byte(resp.OK)) {
+					r.confirmed = append(r.confirmed, states[i]...)
+				}
+			}
+		})
+	})
+}
+
+// checkConfirmedStates requires a record of each, but in a gap.
+func (w *world) checkConfirmedStates() {
+	r := &w.shipper.reader
+	for _, state := range r.confirmed {
+		key, _, _ := strings.Cut(state, " ")
+		if r.states[state] == 0 && r.knows(cluster.Hash([]byte(key))) {
+			fail(feedOmits, "no record has %q", state)
+		}
+	}
 }
 
 // readSegment checks the one that has just been written.
@@ -148,6 +199,12 @@ func (w *world) replay(c *fed.Change) (moves bool) {
 			fail(feedOutOfOrder, "%q has change %d of shard %d after change %d of shard %d", record.Key, c.Number, c.Shard, last.Number, last.Shard)
 		}
 		r.latest[name] = *c
+		if state := feedtest.Describe(record); record.Kind == fed.Entire && strings.HasPrefix(state, feedOrderPrefix) {
+			r.states[state]++
+			if r.states[state] > 1 {
+				fail(feedOmits, "%q has a second record, in change %d of shard %d", state, c.Number, c.Shard)
+			}
+		}
 		w.reachedIf(record.Kind == fed.Edited, feedHasEdit)
 		moves = moves || strings.HasPrefix(string(record.Key), "fed-")
 		return r.mirror.Apply(record)

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/change"
@@ -12,35 +13,50 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 )
 
-// Commands know nothing of the feed. Once a request has run, each head that it has changed gets a record, by what the
-// head now holds. So a key that a script writes a thousand times has one. journal/feed-capture.md has the reasons.
+// Commands know nothing of the feed. Once a client's command, transaction or script has run, each head that it has changed gets
+// a record, by what the head now holds. So a key that a script writes a thousand times has one record, and a key that two
+// requests of one batch write has two. journal/feed-capture.md has the reasons.
 //
 //	nothing                                    Deleted or Expired
-//	rows from before the request, with edits   Renamed for each move, and Edited (captureedits.go)
+//	rows from before the request, with edits   Edited (captureedits.go)
 //	anything else                              Entire
 
 const (
 	// leastTailBytes is the shortest value that is worth logging only once.
 	leastTailBytes = 64
+	// recordOverhead is about the most that a record takes beside its key and its value.
+	recordOverhead = 64
 	whyTooLarge    = "one request changed more than the feed can carry"
 )
 
-// capturing is what a request needs to make its records.
+// ErrFeedSize refuses a request whose records would not fit one change of the feed.
+var ErrFeedSize = keyspace.PastLimit("the request exceeds the limit of %d bytes in the feed of changes", change.MaxRecordsBytes)
+
+// capturing is the records of a call's requests so far.
 type capturing struct {
-	// heads are those that it has changed, in the order of their first changes.
-	heads []changedHead
-	// committed has the records that a transaction staged, if the request is its commit.
+	eval.Captured
+	// lost, unless it is empty, says why some change can have no record.
+	lost string
+	// committed has the records that a transaction staged, if the call is its commit.
 	committed []byte
-	body      []byte
+
+	// heads and body are buffers, which outlive the call.
+	heads []changedHead
+	body  []byte
 }
+
+// reset forgets a call.
+func (c *capturing) reset() { *c = capturing{heads: c.heads, body: c.body} }
 
 // changedHead is a head as a request leaves it.
 type changedHead struct {
 	keyspace.Head
 	row   rows.Change
 	first *keyspace.Touch
-	// edited means that it has its records already.
-	edited bool
+	// recorded means that it needs no record of its whole value, or of its deletion.
+	recorded bool
+	// moved means that the request has renamed a collection with rows of its own to this head.
+	moved bool
 }
 
 // record returns the head's, without a body.
@@ -55,6 +71,25 @@ func (h *changedHead) record(kind change.Kind, lead cluster.Millis) change.Recor
 		r.Type = uint8(ScriptEntry)
 	}
 	return r
+}
+
+// wholeBytes is about the most that the records of the head's whole value take. Each of them names the key twice.
+func (h *changedHead) wholeBytes() int {
+	value := len(h.Payload) + int(h.OwnedBytes())
+	records := 1
+	if members := h.members(); members > 0 {
+		records += (value + members*MemberWeight) / RestoreWeight
+	}
+	return value + records*(recordOverhead+2*len(h.Name))
+}
+
+// members counts the members of a collection that has rows of its own, expired or not. For any other head it is zero.
+func (h *changedHead) members() int {
+	if h.OwnedBytes() == 0 {
+		return 0
+	}
+	timeless := keyspace.Access{Call: &eval.Call{}}
+	return timeless.CollectionOf(&h.Head, h.Kind.Family()).Len()
 }
 
 // changedHeads sums the request's touches up.
@@ -85,41 +120,97 @@ func (x *Request) changedHeads() []changedHead {
 	return heads
 }
 
-// capture ends a request, and leaves its records in Captured. It fails only if the request needs another lane.
-func (x *Request) capture() error {
-	if len(x.Touches) == 0 {
-		return nil
+// capture ends one client's request, and adds its records to the call's. If they do not fit, it refuses the request.
+func (x *Request) capture() {
+	if len(x.Touches)+len(x.capturing.committed) == 0 || x.Refused != nil || x.Unfinished {
+		return
 	}
 	heads := x.changedHeads()
-	defer clear(heads) // or an idle worker would keep the rows in memory
-	captured := eval.Captured{Records: x.editRecords(heads)}
-	var lost string
-	for i := 0; i < len(heads) && lost == "" && !x.Unfinished; i++ {
-		switch h := &heads[i]; {
-		case h.edited:
-		case h.Exists():
-			lost = x.captureEntire(&captured, h)
-		case h.first.Was.Kind == keyspace.Absent:
-		case !h.first.Lapsed:
-			captured.Records = change.AppendRecord(captured.Records, new(h.record(change.Deleted, x.Lead)))
-		case h.Class == keyspace.KeyRows: // a token expires in any cluster by itself
-			captured.Records = change.AppendRecord(captured.Records, new(h.record(change.Expired, x.Lead)))
+	defer x.forgetHeads(heads)
+	to := &x.capturing
+	before := len(to.Records)
+	if len(to.committed) > 0 {
+		to.Records = append(to.Records, committedRecords(heads, to.committed)...)
+		to.committed = nil
+	} else {
+		x.eachEditRecord(heads, change.MaxRecordsBytes-to.Len(), func(r *change.Record) { to.Records = change.AppendRecord(to.Records, r) })
+	}
+	size := to.Len()
+	for i := 0; i < len(heads) && to.lost == "" && x.Refused == nil && !x.Unfinished; i++ {
+		h := &heads[i]
+		if h.recorded {
+			continue
 		}
-		if len(captured.Records) > change.MaxRecordsBytes {
-			break
+		size += h.wholeBytes()
+		switch {
+		case size <= change.MaxRecordsBytes:
+			to.lost = x.captureWhole(&to.Captured, h)
+		case x.hasStoredRows(h) && !h.moved: // a restore has built the key over many requests
+			to.lost = whyTooLarge
+		default:
+			x.exceedFeed()
 		}
 	}
-	if captured.Len() > change.MaxRecordsBytes {
-		lost = whyTooLarge
+	x.chargeRecords(len(to.Records) - before)
+}
+
+// forgetHeads lets the next request begin with no touches. An idle worker would otherwise keep the heads' rows in memory.
+func (x *Request) forgetHeads(heads []changedHead) {
+	clear(heads)
+	x.ForgetTouches(0)
+}
+
+// chargeRecords counts some bytes of records toward the request's limits.
+func (x *Request) chargeRecords(bytes int) {
+	x.Keep(bytes)
+	x.Work += bytes / keyspace.WorkBytes
+}
+
+// exceedFeed refuses a request that has changed more than the feed can carry.
+// A commit, a sweep or a follower's write cannot be refused, and so makes a gap.
+func (x *Request) exceedFeed() {
+	if x.Admitted || x.Operator {
+		x.capturing.lost = whyTooLarge
+	} else {
+		x.Refused = cmp.Or(x.Refused, ErrFeedSize)
 	}
-	if lost != "" {
-		captured = eval.Captured{Records: change.AppendLost(nil, heads[0].Hash, lost)}
+}
+
+// endCapture leaves the records of all the call's requests in Captured.
+func (x *Request) endCapture() {
+	all := x.capturing
+	x.capturing.reset()
+	if all.lost == "" && all.Len() > change.MaxRecordsBytes {
+		all.lost = whyTooLarge
 	}
-	if x.Unfinished {
-		return keyspace.ErrDeferred
+	if all.lost != "" {
+		x.Captured = eval.Captured{Records: change.AppendLost(nil, keyspace.RowHash(x.Span.Lo), all.lost)}
+		return
 	}
-	x.Captured = captured
-	return nil
+	x.Captured = all.Captured
+	if len(all.Tails) > 1 && slices.ContainsFunc(all.Tails, x.isOverwritten) { // so that the leader counts the bytes that it cannot share
+		x.Captured = eval.Captured{Records: all.Whole()}
+	}
+}
+
+// isOverwritten reports whether a later request of the call has changed a tail's row.
+func (x *Request) isOverwritten(t eval.Tail) bool {
+	last, _ := x.Tx.Top().Get(t.Row.Key)
+	return len(last.Value) == 0 || &last.Value[0] != &t.Row.Value[0]
+}
+
+// captureWhole adds the records of what a head holds, or of its deletion. Otherwise it says why it cannot.
+func (x *Request) captureWhole(to *eval.Captured, h *changedHead) (lost string) {
+	switch {
+	case h.Exists():
+		return x.captureEntire(to, h)
+	case h.first.Was.Kind == keyspace.Absent:
+	case !h.first.Lapsed:
+		to.Records = change.AppendRecord(to.Records, new(h.record(change.Deleted, x.Lead)))
+	case h.Class == keyspace.KeyRows: // a token expires in any cluster by itself
+		to.Records = change.AppendRecord(to.Records, new(h.record(change.Expired, x.Lead)))
+	}
+	return ""
 }
 
 // captureEntire adds the records of a head's whole value, or says why it cannot.
@@ -150,18 +241,13 @@ func (x *Request) captureEntire(to *eval.Captured, h *changedHead) (lost string)
 
 // captureCollection is captureEntire for a key that has to be read member by member.
 func (x *Request) captureCollection(to *eval.Captured, h *changedHead, r *change.Record) (lost string) {
-	shape, _ := h.DecodeShape()
 	var from rows.Reader = &rows.Overlay{Top: x.Tx.Top(), Base: rows.Empty{}}
-	if x.wroteRows(h.Hash, &shape) < shape.AllRows() {
-		// A restore has built it over many requests, or a command has not told what it did.
+	if x.hasStoredRows(h) { // it was renamed, a restore has built it, or a command has not told what it did
 		from = &x.Tx
-		if shape.RowBytes() > change.MaxRecordsBytes {
-			return whyTooLarge
-		}
-		if shape.RowBytes() > keyspace.LightBytes && x.Lane < eval.Large {
-			x.Defer(eval.Large)
-			return ""
-		}
+	}
+	if x.Lane < eval.Large && (h.wholeBytes() > keyspace.LightBytes || h.members() > keyspace.LightWork) {
+		x.Defer(eval.Large)
+		return ""
 	}
 	// At time zero nothing has expired, and no limit applies to what the request has been allowed to write.
 	reader := &Request{Access: keyspace.Access{Call: &eval.Call{Lane: eval.Large}, Admitted: true}}
@@ -178,16 +264,17 @@ func (x *Request) captureCollection(to *eval.Captured, h *changedHead, r *change
 	return ""
 }
 
-// wroteRows counts those of a collection's rows that are in memory with the request's changes.
-func (x *Request) wroteRows(hash uint64, shape *keyspace.Shape) (n int) {
+// hasStoredRows reports whether some of a collection's rows are not in memory with the call's changes.
+func (x *Request) hasStoredRows(h *changedHead) bool {
+	shape, _ := h.DecodeShape()
 	if shape.AllRows() == 0 {
-		return 0
+		return false
 	}
-	span := shape.ID.Span(hash)
+	span, written := shape.ID.Span(h.Hash), 0
 	x.Tx.Top().From(span.Lo, func(c rows.Change) bool {
 		within := bytes.Compare(c.Key, span.Hi) < 0
-		n += int(codec.Flag(within && c.Value != nil))
+		written += int(codec.Flag(within && c.Value != nil))
 		return within
 	})
-	return n
+	return written < shape.AllRows()
 }

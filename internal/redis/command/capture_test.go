@@ -34,6 +34,8 @@ type fedShard struct {
 	// kinds has those of the last request's records, with no kind twice in a row.
 	kinds []change.Kind
 	bytes int
+	// records has the key of every record, with the value of a string.
+	records []string
 }
 
 func newFedShard(t *testing.T) *fedShard {
@@ -44,6 +46,7 @@ func newFedShard(t *testing.T) *fedShard {
 			if s.kinds = slices.Compact(append(s.kinds, r.Kind)); r.Kind == change.Lost {
 				return nil
 			}
+			s.records = append(s.records, feedtest.Describe(r))
 			return s.mirror.Apply(r)
 		})
 		if err != nil {
@@ -98,9 +101,65 @@ func TestARequestHasOneRecordForEachKey(t *testing.T) {
 	s.run([]string{"eval", "redis.call('set', KEYS[1], 1) redis.call('del', KEYS[1])", "1", "brief"})
 }
 
-func TestARequestTooLargeForTheFeedIsLostAndNotRefused(t *testing.T) {
+func TestARequestTooLargeForTheFeedIsRefused(t *testing.T) {
 	s := newFedShard(t)
 	s.run(pushOf(10, 1<<20), change.Entire)
 	s.run(pushOf(9, 1<<20), change.Edited)
-	s.run([]string{"copy", "list", "copy"}, change.Lost)
+	_, err := command.Reply(s.shard.Evaluate(1000, true, command.Body([]string{"copy", "list", "copy"})))
+	if err == nil || err.Error() != command.ErrFeedSize.Error() {
+		t.Errorf("a copy of 19 MiB gets %v", err)
+	}
+	s.run([]string{"del", "copy"})
+}
+
+func TestEachRequestOfABatchHasItsOwnRecord(t *testing.T) {
+	s := newFedShard(t)
+	long := strings.Repeat(".", 100)
+	s.shard.Evaluate(1000, true, command.Body(
+		[]string{"set", "order", "placed" + long}, []string{"set", "order", "paid" + long}, []string{"set", "hold", "1"}, []string{"del", "hold"}))
+	want := []string{"order placed" + long, "order paid" + long, "hold 1", "hold"}
+	if !slices.Equal(s.records, want) {
+		t.Errorf("the records are %.20q", s.records)
+	}
+}
+
+func TestARecordIsAboutAsLargeAsItsWrite(t *testing.T) {
+	key := strings.Repeat("k", keyspace.MaxKeyBytes)
+	names := func(count, each int) (words []string) {
+		for i := range count {
+			words = append(words, slices.Repeat([]string{fmt.Sprint(i)}, each)...)
+		}
+		return words
+	}
+	fields := []string{"fields", "10000"}
+	for _, commands := range [][][]string{
+		{append([]string{"rpush", key}, names(1000, 1)...), append([]string{"rpush", key}, names(60_000, 1)...), append([]string{"lpush", key}, names(10_000, 1)...)},
+		{append([]string{"sadd", key}, names(1000, 1)...), append([]string{"sadd", key}, names(20_000, 1)...), {"spop", key, "5000"}},
+		{append([]string{"zadd", key}, names(1000, 2)...), append([]string{"zadd", key}, names(20_000, 2)...), append([]string{"zrem", key}, names(5000, 1)...)},
+		{
+			append([]string{"hset", key}, names(1000, 2)...), slices.Concat([]string{"hsetex", key, "ex", "100"}, fields, names(10_000, 2)),
+			slices.Concat([]string{"hexpire", key, "200"}, fields, names(10_000, 1)), append([]string{"hset", key}, names(10_000, 2)...),
+			append([]string{"hdel", key}, names(5000, 1)...),
+		},
+	} {
+		s := newFedShard(t)
+		s.run(commands[0], change.Entire)
+		for _, words := range commands[1:] {
+			s.run(words, change.Edited)
+			if s.bytes > 1<<20 {
+				t.Errorf("%s of %d words takes %d bytes", words[0], len(words), s.bytes)
+			}
+		}
+	}
+}
+
+func TestARenamedCollectionHasItsValueUnlessThatIsTooLarge(t *testing.T) {
+	s := newFedShard(t)
+	s.run(pushOf(2000, 20), change.Entire)
+	s.run([]string{"rename", "list", "{list}new"}, change.Entire, change.Deleted)
+
+	s.run(pushOf(10, 1<<20), change.Entire)
+	s.run(pushOf(9, 1<<20), change.Edited)
+	script := "redis.call('expire', KEYS[1], 60) redis.call('rename', KEYS[1], KEYS[2]) redis.call('persist', KEYS[2])"
+	s.run([]string{"eval", script, "2", "list", "{list}new"}, change.Renamed, change.Edited, change.Deleted)
 }

@@ -114,7 +114,8 @@ func (m *image) compute(x *Request, write bool, replyLimit int, commands []byte,
 	if x.sharing != nil {
 		return ErrMalformed
 	}
-	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Notify: m.notify, Feeding: x.Feeding, Clock: x.Clock, Lane: x.Lane}
+	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Clock: x.Clock, Lane: x.Lane}
+	on.Notify, on.Feeding, on.Shut = uint16(m.settings), m.settings&imageFeeding != 0 || x.Feeding, m.settings&imageShut != 0
 	earliest := m.setTimes()
 	on.Now, on.Lead = m.now, m.lead
 	on.Tx.Begin(rows.Overlay{Top: rows.NewLayer(), Base: m})
@@ -174,7 +175,9 @@ func (m *image) run(x *Request, on *eval.Call, replyLimit int, commands []byte) 
 	if err := x.answerEach(commands); err != nil || len(m.misses) > 0 {
 		return nil, err
 	}
-	x.stageEdits(MaxComputedBytes)
+	if err := x.stageRecords(); err != nil {
+		return nil, err
+	}
 	byShard := map[uint64]*staged{}
 	for i, c := range x.Tx.Changes() {
 		first := m.shardOf(keyspace.RowHash(c.Key)).first

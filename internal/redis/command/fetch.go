@@ -45,8 +45,8 @@ func fetchKeys(x *Request, args Args) error {
 	p := piece{x: x}
 	p.encoded = codec.AppendUints(nil, imageShard, keyspace.RowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
-	if x.Notify != 0 {
-		p.encoded = codec.AppendUints(p.encoded, imageNotify, uint64(x.Notify))
+	if settings := settingsOf(x.Call); settings != 0 {
+		p.encoded = codec.AppendUints(p.encoded, imageSettings, settings)
 	}
 	for r := codec.NewReader(args[1]); r.More(); {
 		row := r.Bytes()
@@ -91,7 +91,7 @@ func ParseFetched(image []byte) (f Fetched) {
 	for range 1 + imageShardFields {
 		r.Uint()
 	}
-	if r.More() && image[len(image)-r.Len()] == imageNotify {
+	if r.More() && image[len(image)-r.Len()] == imageSettings {
 		_, _ = r.Uint(), r.Uint()
 	}
 	for f.State = image[:len(image)-r.Len()]; r.More(); {

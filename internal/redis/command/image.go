@@ -19,12 +19,23 @@ import (
 //
 // Encoded, it is items in any order, each a tag and its fields. So two are joined by appending.
 const (
-	imageShard  = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
-	imageSpan              // from, to: the image has every row of that span, or with an empty end of that one row
-	imageRow               // key, value
-	imageFound             // the shards that follow were not declared
-	imageNotify            // a shard's EventKinds, unless it wants none
+	imageShard    = iota + 1 // first hash, stamp, time, start of lifetimes, a reading of its Clock, a seed of two numbers
+	imageSpan                // from, to: the image has every row of that span, or with an empty end of that one row
+	imageRow                 // key, value
+	imageFound               // the shards that follow were not declared
+	imageSettings            // a shard's EventKinds and the flags below, unless all are zero
 )
+
+// These flags say that a shard is eval.Call.Feeding, or Shut. Releases up to 0.10 read only the bits below them.
+const (
+	imageFeeding = 1 << (16 + iota)
+	imageShut
+)
+
+// settingsOf returns the field of a shard's imageSettings.
+func settingsOf(c *eval.Call) uint64 {
+	return uint64(c.Notify) | codec.Flag(c.Feeding)*imageFeeding | codec.Flag(c.Shut)*imageShut
+}
 
 // imageRowOverhead is about the most that a row takes in an image beyond its key and value.
 const imageRowOverhead = 5
@@ -71,7 +82,8 @@ type image struct {
 	// standIns is how many more of a script's calls may get one: see rehearsal.
 	standIns int
 	echoes   bool
-	notify   uint16
+	// settings joins those of all its shards.
+	settings uint64
 	// size is that of its encoding.
 	size int
 	// added has the bytes that each change has added, since each shard counts its own.
@@ -138,8 +150,8 @@ func decodeImage(b []byte, spread cluster.Millis) (*image, error) {
 				m.instant, m.seed, asked[s.first] = max(m.instant, instant), seed, true
 			}
 			m.shards = append(m.shards, s)
-		case imageNotify:
-			m.notify |= uint16(r.Uint())
+		case imageSettings:
+			m.settings |= r.Uint()
 		case imageFound:
 			found = true
 		case imageSpan:

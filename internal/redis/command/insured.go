@@ -96,7 +96,7 @@ func WithoutTokensReply(reply []byte) []byte {
 
 // MayFitWithoutToken reports whether a reply is the refusal of a whole request, for a limit that its token may have taken it past.
 func MayFitWithoutToken(reply []byte) bool {
-	return len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure && slices.ContainsFunc([]error{errRecordedSize, ErrComputedSize, keyspace.ErrWork, keyspace.ErrLocks, keyspace.ErrMemory, errTooOld}, func(limit error) bool {
+	return len(reply) > 0 && resp.Kind(reply[0]) == resp.Failure && slices.ContainsFunc([]error{errRecordedSize, ErrComputedSize, keyspace.ErrWork, keyspace.ErrLocks, keyspace.ErrMemory, ErrFeedSize, errTooOld}, func(limit error) bool {
 		return bytes.Equal(reply, resp.AppendError(nil, limit))
 	})
 }

@@ -26,7 +26,12 @@ func (e *Evaluator) RemoveGarbage(c *eval.Call, all []eval.Garbage, limit int) (
 	x := e.begin(c)
 	defer survive(x, &c.Err)
 	left = x.RemoveGarbage(housekeeper{x}, all, limit)
-	c.Err = cmp.Or(c.Err, x.capture())
+	x.Admitted, x.Refused = true, nil // no limit takes back what has been removed
+	x.capture()
+	x.endCapture()
+	if x.Unfinished {
+		c.Err = cmp.Or(c.Err, error(keyspace.ErrDeferred))
+	}
 	return left
 }
 

@@ -55,8 +55,7 @@ type Access struct {
 	// Scratch is a buffer for a payload that is about to be saved. Commit overwrites it.
 	Scratch []byte
 	// Touches has the request's changes of heads, in order, while the call is Feeding.
-	Touches   []Touch
-	editBytes int
+	Touches []Touch
 
 	// counter is the lane in whose row of counts the request adds its keys.
 	counter eval.Lane
@@ -74,7 +73,6 @@ func (x *Access) Begin(c *eval.Call) {
 	x.counter, x.Admitted = max(c.Lane, eval.Light), false
 	x.nodes.recall(0)
 	x.ForgetTouches(0)
-	x.editBytes = 0
 	x.kept = 0
 }
 

@@ -11,8 +11,8 @@ import (
 // A head's row is all that is needed of most keys. But a large collection's rows do not show what was done to them,
 // and no row shows what it replaced. So while the feed is on, a request notes that here.
 
-// maxEditBytes bounds the edits that a request keeps. Later ones are left untold.
-const maxEditBytes = 16 << 20
+// touchBytes is about the memory of a Touch.
+const touchBytes = 160
 
 // A Touch is one write or deletion of the head of a key, a token or a script.
 type Touch struct {
@@ -51,6 +51,7 @@ func (x *Access) noteTouch(h *Head) {
 	t.Was.Payload = nil
 	end := cluster.Earliest(h.Stored.Expiry, h.FieldsEnd(&h.Stored))
 	t.Lapsed = end != 0 && end <= x.TimeAt(h.Hash) && !x.Following
+	x.Keep(touchBytes)
 	x.Touches = append(x.Touches, t)
 }
 
@@ -96,17 +97,13 @@ func (c *Collection) note(name string, args ...[]byte) {
 	if !c.noting {
 		return
 	}
-	if c.x.editBytes > maxEditBytes {
-		c.edits.Untold = true
-		return
-	}
 	before := len(c.edits.Commands)
 	commands := codec.AppendBytes(codec.AppendUints(c.edits.Commands, uint64(1+len(args))), []byte(name))
 	for _, arg := range args {
 		commands = codec.AppendBytes(commands, arg)
 	}
 	c.edits.Commands = commands
-	c.x.editBytes += len(commands) - before
+	c.x.Keep(len(commands) - before)
 }
 
 // Insert puts an item before the one at a rank, or at the end. It keeps the item until commit. See Tell.

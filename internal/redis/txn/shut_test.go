@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -14,6 +15,19 @@ func TestAGetBehindARefusedSetIsMadeAgainWhateverTheRefusalsWords(t *testing.T) 
 		call.handOut(resp.AppendError(nil, refusal))
 		if len(call.results) != 2 || !call.results[0].Ran() || call.results[1].Ran() {
 			t.Errorf("after %q the results are %q", refusal, call.results)
+		}
+	}
+}
+
+func TestAShutClusterRefusesAScriptThatFindsNothingToChange(t *testing.T) {
+	w := newWorld(t, 4)
+	k := w.keysApart(2)
+	for _, key := range k {
+		w.cluster.Shard(w.shardOf(key)).Shut()
+	}
+	for _, r := range []Request{one("eval", "return redis.call('del', KEYS[1], KEYS[2])", "2", k[0], k[1]), one("lmove", k[0], k[1], "left", "left")} {
+		if got := w.value(r).String(); !strings.Contains(got, command.ShutCode) {
+			t.Errorf("%q gets %s", r.Commands, got)
 		}
 	}
 }

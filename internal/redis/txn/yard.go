@@ -119,7 +119,7 @@ func (y *yard) join(j *job, l *load, owners cluster.Map) (t *train, leaves bool)
 	if leaves {
 		y.letGo(t)
 	} else if fresh {
-		y.forming[l.class], t.plan = t, newPlan(owners, nil)
+		y.forming[l.class], t.plan = t, newPlan(owners, j.stream.c.backend.Format(), nil)
 		y.review(t)
 	}
 	if t.plan == nil || t.computed || t.alone || j.items[0].mapVersion != t.plan.owners.Version() {

@@ -2,7 +2,7 @@
 """Writers of every type run while shards split, a cell is added, shippers are killed and frozen, nodes die, and the keys are flushed and restored.
 A scheduled job applies the lines to Valkey.
 
-Right: after each step Valkey has the cluster's keys, with no gap, and `restore --until` gives each of those moments in an empty cluster, as `--undo` does in place.
+Right: after each step Valkey has the cluster's keys, with no gap, each confirmed state has exactly one line, and `restore --until` gives each of those moments in an empty cluster, as `--undo` does in place.
 """
 import fnmatch
 
@@ -60,6 +60,7 @@ def story():
     steps = {"splits": split, "shippers fail": shippers_fail, "FLUSHDB": lambda: flush("FLUSHDB"), "a restore": restore,
              "a new cell": add_cell, "nodes die": nodes_die, "FLUSHALL": lambda: flush("FLUSHALL", "ASYNC")}
     for name, step in steps.items():
+        first_state = len(writers.states)
         with writers:
             step()
             time.sleep(1)
@@ -68,6 +69,8 @@ def story():
         done = consumer.catch_up()
         expect(done.returncode == 0, f"after {name}, `changes` said {done.stderr[-300:]}")
         expect_same(moments[name][1], contents(consumer.valkey), f"after {name}, the consumer's copy")
+        counts = collections.Counter(consumer.states[state] for state in writers.states[first_state:])
+        expect(set(counts) == {1}, f"after {name}, so many confirmed writes have so many lines: {[(writes, lines) for lines, writes in counts.items()]}")
         say(name, len(moments[name][1]), "keys,", consumer.lines, "lines,", fleet.health())
     for name, pattern in ("a restore", "[lz]:*"), ("splits", "*"):
         before, wanted = contents(client), moments[name][1]

@@ -97,7 +97,8 @@ func TestEachTypeIsSpelt(t *testing.T) {
 		{nil, []string{"xadd", "k", "5-1", "f", "v"}, `"type":"stream","after":[{"id":"5-1","fields":["f","v"]}],`},
 		{[]string{"hset", "k", "a", long}, []string{"hincrby", "k", "n", "2"}, `{"op":"edit","db":0,"key":"k","type":"hash","commands":[["hset","k","n","2"]],`},
 		{[]string{"hset", "k", "a", long}, []string{"pexpireat", "k", "9000"}, `"commands":[],"expires_ms":9000,`},
-		{[]string{"hset", "k", "a", long}, []string{"move", "k", "3"}, `{"op":"rename","db":3,"key":"k","type":"hash","from":"k","from_db":0,`},
+		{[]string{"hset", "k", "a", long}, []string{"move", "k", "3"}, `{"op":"set","db":3,"key":"k","type":"hash","after":{"a":"xxx`},
+		{[]string{"eval", "for i = 1, 9 do redis.call('xadd', KEYS[1], i, 'f', ARGV[1]) end", "1", "k", long}, []string{"xgroup", "create", "k", "g", "0"}, `"type":"stream","commands":[],`},
 		{[]string{"set", "k", "v"}, []string{"del", "k"}, `{"op":"del","db":0,"key":"k","ts_ms":3000,"position":"0000000000000002-00000002-00000000"}`},
 	} {
 		s := newSource(t)
@@ -216,7 +217,7 @@ func BenchmarkLines(b *testing.B) {
 	record := change.AppendRecord(nil, &change.Record{Kind: change.Entire, Type: 1, Key: entry.Name, Body: entry.Append(nil)})
 	segment := &feed.Segment{Steps: slices.Repeat([]feed.Step{{{Records: record}}}, changes)}
 	for b.Loop() {
-		chunks, err := new(Format).render(segment, 0, nil)
+		chunks, err := new(Reader).render(segment, 0, nil)
 		if err = errors.Join(err, ToWriter(io.Discard)(b.Context(), "", chunks)); err != nil {
 			b.Fatal(err)
 		}

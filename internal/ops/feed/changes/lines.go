@@ -76,10 +76,12 @@ type line struct {
 	date     cluster.Millis
 	txn      string
 	position string
+	// start is where the line begins among the bytes to which it is being added.
+	start int
 }
 
 // render returns the lines of a segment's steps from one on, in order. It leaves out the changes that a base has, unless that is nil.
-func (f *Format) render(segment *feed.Segment, from int, base *backup.Manifest) ([][]byte, error) {
+func (r *Reader) render(segment *feed.Segment, from int, base *backup.Manifest) ([][]byte, error) {
 	steps := segment.Steps[from:]
 	chunks := make([][]byte, (len(steps)+stepsPerChunk-1)/stepsPerChunk)
 	var rendering errgroup.Group
@@ -87,12 +89,12 @@ func (f *Format) render(segment *feed.Segment, from int, base *backup.Manifest) 
 	for i := range chunks {
 		rendering.Go(func() (err error) {
 			some := steps[i*stepsPerChunk : min((i+1)*stepsPerChunk, len(steps))]
-			if len(f.Match) == 0 {
+			if len(r.Match) == 0 {
 				chunks[i] = make([]byte, 0, sizeOf(some))
 			}
 			for n := 0; n < len(some) && err == nil; n++ {
 				// Gaps come before the first step.
-				chunks[i], err = f.appendStep(chunks[i], segment.Number, 1+from+i*stepsPerChunk+n, some[n], base)
+				chunks[i], err = r.appendStep(chunks[i], segment.Number, 1+from+i*stepsPerChunk+n, some[n], base)
 			}
 			return err
 		})
@@ -110,15 +112,15 @@ func sizeOf(steps []feed.Step) (size int) {
 	return size
 }
 
-func (f *Format) appendStep(dst []byte, segment uint64, number int, step feed.Step, base *backup.Manifest) ([]byte, error) {
+func (r *Reader) appendStep(dst []byte, segment uint64, number int, step feed.Step, base *backup.Manifest) ([]byte, error) {
 	var records []change.Record
 	for i := range step {
 		c := &step[i]
-		err := c.EachRecord(func(r *change.Record) error {
-			kind := command.EntryKind(r.Type)
-			isKey := r.Kind != change.Lost && kind != command.TokenEntry && kind != command.ScriptEntry
-			if isKey && (base == nil || !base.Has(c, r.Hash)) {
-				records = append(records, *r)
+		err := c.EachRecord(func(record *change.Record) error {
+			kind := command.EntryKind(record.Type)
+			isKey := record.Kind != change.Lost && kind != command.TokenEntry && kind != command.ScriptEntry
+			if isKey && (base == nil || !base.Has(c, record.Hash)) {
+				records = append(records, *record)
 			}
 			return nil
 		})
@@ -132,15 +134,19 @@ func (f *Format) appendStep(dst []byte, segment uint64, number int, step feed.St
 		l.txn = string(request)
 	}
 	for i := range records {
-		r := &records[i]
-		if !f.matches(r.Key) && (r.Kind != change.Renamed || !f.matches(r.Body[min(1, len(r.Body)):])) {
+		record := &records[i]
+		if !r.matches(record.Key) {
 			continue
+		}
+		if record.Kind == change.Renamed && !r.SkipGaps && (r.Keyed || !r.matches(record.Body[min(1, len(record.Body)):])) {
+			return nil, fmt.Errorf("%w: a large collection was renamed to %.128q, and its value is only in the lines of its old key.\n"+
+				"Pass --skip-gaps to get a rename line and go on. Then read that key from the cluster", ErrGap, record.Key)
 		}
 		l.position = string(appendPadded(append(request, '-'), uint64(i), 8))
 		var err error
-		dst, err = f.appendRecord(dst, &l, r)
+		dst, err = r.appendRecord(dst, &l, record)
 		if err != nil {
-			return nil, fmt.Errorf("the record of %.80q: %w", r.Key, err)
+			return nil, fmt.Errorf("the record of %.80q: %w", record.Key, err)
 		}
 	}
 	return dst, nil
@@ -168,6 +174,7 @@ func (f *Format) appendRecord(dst []byte, l *line, r *change.Record) ([]byte, er
 		if err != nil {
 			return nil, err
 		}
+		commands = slices.DeleteFunc(commands, isAboutGroups)
 		s := spellingOf(slices.Concat(commands...))
 		dst = appendArray(s.appendName(f.begin(dst, l), "commands"), commands, s.appendTexts)
 	case change.Renamed:
@@ -179,7 +186,12 @@ func (f *Format) appendRecord(dst []byte, l *line, r *change.Record) ([]byte, er
 	default:
 		dst = f.begin(dst, l)
 	}
-	return l.end(dst), nil
+	return f.end(dst, l), nil
+}
+
+// isAboutGroups reports whether an edit changes only a stream's groups, which no line has.
+func isAboutGroups(edit command.Args) bool {
+	return command.Is(edit[0], "xgroup") || command.Is(edit[0], "xclaim") || command.Is(edit[0], "xack")
 }
 
 // appendEntry adds the line of a key's value, or of a piece of it.
@@ -192,7 +204,7 @@ func (f *Format) appendEntry(dst []byte, l *line, e *command.Entry) []byte {
 	if e.More {
 		dst = append(dst, `,"more":true`...)
 	}
-	return l.end(dst)
+	return f.end(dst, l)
 }
 
 func (f *Format) appendGap(dst []byte, position string, g feed.Gap) []byte {
@@ -210,6 +222,7 @@ var typeOf = map[command.EntryKind]string{
 }
 
 func (f *Format) begin(dst []byte, l *line) []byte {
+	l.start = len(dst)
 	if f.Keyed {
 		dst = append(spellingOf(command.Args{l.key}).appendBare(dst, l.key), '\t')
 	}

@@ -2,11 +2,13 @@ package changes
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 
 	"github.com/klauspost/compress/gzip"
@@ -40,10 +42,25 @@ func ToCommand(shell string) Sink {
 		cmd := exec.CommandContext(ctx, "/bin/sh", "-c", shell)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = readerOf(lines), os.Stdout, os.Stderr
 		if err := cmd.Run(); err != nil {
-			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %w", first, err)
+			return fmt.Errorf("the command has failed on the batch at %s, so the checkpoint stays before that: %w. %s", first, err, describeLongest(lines))
 		}
 		return nil
 	}
+}
+
+var keyField = regexp.MustCompile(`"key(_base64)?":"(\\.|[^"\\]){0,128}"?`)
+
+// describeLongest names the longest line of a batch, since a broker may have refused that one.
+func describeLongest(chunks [][]byte) string {
+	var longest []byte
+	for _, chunk := range chunks {
+		for line := range bytes.Lines(chunk) {
+			if len(line) > len(longest) {
+				longest = line
+			}
+		}
+	}
+	return fmt.Sprintf("Its longest line has %d bytes, and %s", len(longest), cmp.Or(string(keyField.Find(longest)), "no key"))
 }
 
 // ToFiles writes each batch as a gzipped file, named by its first position and its size.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -26,6 +27,15 @@ func (m *Mirror) Read(words ...string) []byte {
 func (m *Mirror) Contents() (Contents, error) {
 	c := Contents{}
 	return c, m.Export(c.add)
+}
+
+// Describe returns a record's key, and after a space the value if that is a string.
+func Describe(r *change.Record) string {
+	e, err := command.DecodeEntry(r.Body)
+	if r.Kind != change.Entire || err != nil || e.Kind != command.StringEntry {
+		return string(r.Key)
+	}
+	return fmt.Sprintf("%s %s", r.Key, e.Values[0])
 }
 
 // Name is that of a key, whose Kind is zero, or of a token or script.
