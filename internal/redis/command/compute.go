@@ -28,6 +28,8 @@ type Computed struct {
 	Short  bool
 
 	Replies [][]byte
+	// Tags has, for each command, the sorted tags of the keys that it has read or changed. It is nil if the node has not said.
+	Tags [][]uint64
 	// Changes are for Share.Stage.
 	Changes []ShardChanges
 	// The commands took the time to be at least Expired and before Unexpired. Either may be zero.
@@ -98,10 +100,11 @@ func (s *Share) Computed(reply []byte) (c Computed, err error) {
 	for range r.Count(2) {
 		c.Changes = append(c.Changes, ShardChanges{r.Uint(), r.Bytes()})
 	}
-	var ok bool
-	if c.Replies, _, ok = s.Replies(r.Bytes()); !ok {
+	replies, rest, ok := s.Replies(r.Bytes())
+	if !ok {
 		return c, resp.ErrMalformed
 	}
+	c.Replies, c.Tags = replies, readUsedTags(rest, s.count)
 	for c.Shifts = (Shifts{}); r.More(); {
 		hash := r.Uint()
 		c.Shifts[hash] = cluster.Millis(r.Int())
@@ -141,7 +144,7 @@ func (m *image) compute(x *Request, write bool, replyLimit int, commands []byte,
 	for _, c := range changes {
 		result = codec.AppendBytes(codec.AppendUints(result, c.Hash), c.Changes)
 	}
-	result = codec.AppendBytes(result, replies)
+	result = codec.AppendBytes(result, append(replies, m.used.encoded...))
 	for _, hash := range slices.Sorted(maps.Keys(m.shifts)) {
 		result = codec.AppendUints(result, hash, codec.Signed(int64(m.shifts[hash])))
 	}

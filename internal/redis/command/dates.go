@@ -108,6 +108,7 @@ func (m *image) TimeOf(hash uint64) (now, lead cluster.Millis, apart bool) {
 
 // Enter implements keyspace.Image.
 func (m *image) Enter(hash uint64) (now, lead cluster.Millis, apart bool) {
+	m.used.note(hash)
 	now, lead, apart = m.TimeOf(hash)
 	if apart {
 		m.shift = now - m.now

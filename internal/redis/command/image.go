@@ -75,6 +75,7 @@ type image struct {
 	keep func(bytes int)
 	// answered counts the commands that have run.
 	answered int
+	used     usedTags
 	// lacking means that the latest command has missed a row.
 	lacking bool
 	// here is the shard at which the commands run, or nil if they have the image alone. Only with it may scripts use any tag.

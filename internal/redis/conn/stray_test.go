@@ -123,3 +123,28 @@ func TestAScriptWhoseCloseIsHiddenDoesNotStrayOverALaterWrite(t *testing.T) {
 		})
 	}
 }
+
+// The key is in the script's image already, since another command of its batch reads it.
+func TestAClosedScriptDoesNotOverwriteAKeyThatItsBatchReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if strings.Contains(string(call.Body), "_fetch") {
+				time.Sleep(batchGrace / 4)
+			}
+			return apply()
+		}
+		w.prompt = true
+		closing, later := w.dial(), w.dial()
+		closing.send("mget k cart", "eval return(redis.call('set',ARGV[1],'old')) 2 count stock k")
+		w.run(ms)
+		closing.close()
+		w.run(ms)
+		reply := later.ask("set k new")
+		w.run(time.Second)
+		if value := later.ask("get k"); reply != "+OK" || value != "$new" {
+			t.Errorf("the later write got %s, and the key has %s", reply, value)
+		}
+		w.finish()
+	})
+}

@@ -82,7 +82,7 @@ type Image interface {
 	Lacking() bool
 	// TimeOf returns the time and lead of the shard with some hash. It reports false if all shards share one time.
 	TimeOf(hash uint64) (now, lead cluster.Millis, apart bool)
-	// Enter is TimeOf, and makes that shard the one that Shift is about.
+	// Enter is TimeOf, and makes that shard the one that Shift is about. It comes before each use of a key, with the key's tag.
 	Enter(hash uint64) (now, lead cluster.Millis, apart bool)
 	// Shift returns how far that shard's time is ahead of the image's own.
 	Shift() cluster.Millis

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -284,9 +285,11 @@ func (c *computation) chooseHelpers() bool {
 // fetchMissed returns the calls for the keys that runs have lacked.
 func (c *computation) fetchMissed() (asks []ask) {
 	keys, away, stuck := map[*part][][]byte{}, c.stream.c.away.at(c.stream.c.mono()), false
+	newTag := map[*part]bool{}
 	for _, g := range c.missed {
 		if g.IsKey() {
 			p := c.partAt(g.Hash())
+			newTag[p] = newTag[p] || !p.tags.has(g.Hash())
 			p.tags.add(g.Hash())
 			if c.items[g.By].strayTo(p.shard) {
 				stuck = stuck || away(p.shard)
@@ -301,12 +304,16 @@ func (c *computation) fetchMissed() (asks []ask) {
 	for _, p := range c.plan.parts {
 		if rows := distinct(keys[p]); rows != nil {
 			p.keys = append(p.keys, rows...) // so that a later attempt waits its turn for them
-			asks = append(asks, c.fetch(p, rows))
+			q := c.fetch(p, rows)
+			if newTag[p] { // a write to it that was given up must land first, even if the attempt has locks there
+				q.Patience = router.Patient
+			}
+			asks = append(asks, q)
 		}
 	}
 	if asks != nil {
 		c.keyRounds++
-		if c.roam(); c.held && keys[c.plan.parts[0]] == nil {
+		if c.held && keys[c.plan.parts[0]] == nil {
 			asks = append(asks, c.renew())
 		}
 	}

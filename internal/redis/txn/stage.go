@@ -28,6 +28,7 @@ func (c *computation) bePatient() []ask {
 
 // finish makes the result of a run final. One that changes nothing, and has locked nothing, ends as a read.
 func (c *computation) finish() {
+	c.noteStrays()
 	switch r := c.result; {
 	case c.meetsFence(), c.isBarred():
 		c.turnBack()

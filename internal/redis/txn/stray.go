@@ -35,7 +35,7 @@ func (a *attempt) meetsFence() (met bool) {
 			continue
 		}
 		for _, p := range a.plan.parts {
-			tags := append([]uint64{p.tags.hash}, p.tags.all...)
+			tags := p.tags.list()
 			if i := slices.IndexFunc(tags, it.Fenced); i >= 0 {
 				it.fencedOn, met = tags[i], true
 			}
@@ -44,20 +44,51 @@ func (a *attempt) meetsFence() (met bool) {
 	return met
 }
 
-// isBarred reports whether a script's caller keeps it from the tags that an attempt has come to.
-func (a *attempt) isBarred() (barred bool) {
-	var tags []uint64
-	for _, it := range a.items {
-		if it.Roams == nil || !it.write || (!it.strayed && !a.run.roams.Load()) || !it.has(mayStray) {
+// noteStrays takes in the tags that the result's scripts have used and not declared. What was fetched is no guide to those,
+// since a key may be in the image for another request's sake.
+func (c *computation) noteStrays() {
+	for i, it := range c.items {
+		it.undeclared = nil
+		if len(c.result.Changes) == 0 || !it.has(mayStray) {
 			continue
 		}
-		if tags == nil {
-			for _, p := range a.plan.parts {
-				tags = append(append(tags, p.tags.hash), p.tags.all...)
+		declared := slices.Sorted(slices.Values(it.tags.list()))
+		for _, tag := range c.tagsUsedBy(i) {
+			if _, isDeclared := slices.BinarySearch(declared, tag); !isDeclared {
+				it.undeclared = append(it.undeclared, tag)
+				it.strayTo(c.plan.owners.ShardOf(tag)) // so its result waits for that shard's word
 			}
 		}
-		it.barred = it.Roams(tags)
-		barred = barred || it.barred != nil
+	}
+	c.roam()
+	for _, member := range c.job.run.members {
+		if member.roam() {
+			c.job.run.givenUp.Store(true)
+		}
+	}
+}
+
+// tagsUsedBy returns the tags of the keys that an item has used in the result. If its node has not said, any of the attempt's may be among them.
+func (c *computation) tagsUsedBy(item int) (tags []uint64) {
+	if c.result.Tags != nil {
+		return c.result.Tags[item]
+	}
+	for _, p := range c.plan.parts {
+		tags = append(tags, p.tags.list()...)
+	}
+	return tags
+}
+
+// writesUndeclared reports whether the request is a write that has used tags which it does not name.
+func (it *item) writesUndeclared() bool { return it.write && it.undeclared != nil }
+
+// isBarred reports whether a script's caller keeps it from the undeclared tags that it has used.
+func (a *attempt) isBarred() (barred bool) {
+	for _, it := range a.items {
+		if it.Roams != nil && it.writesUndeclared() {
+			it.barred = it.Roams(it.undeclared)
+			barred = barred || it.barred != nil
+		}
 	}
 	return barred
 }
@@ -92,7 +123,7 @@ func (a *attempt) turnBack() {
 }
 
 // Leave is for a caller that will soon give up, and until then holds back others' commands on the keys that its requests name.
-// That does not cover a key that a script has not declared, so the Run under way is given up as soon as it has one.
+// That does not cover a key that a script has not declared, so the Run under way is given up if its result has used one.
 func (s *Stream) Leave() {
 	s.mu.Lock()
 	r := s.run
@@ -104,12 +135,15 @@ func (s *Stream) Leave() {
 	}
 }
 
-// roam notes that a job uses keys that were not declared.
-func (j *job) roam() {
-	for _, member := range append([]*job{j}, j.run.members...) {
-		if member.run.roams.Store(true); member.run.leaving.Load() {
-			member.run.givenUp.Store(true)
-			j.run.givenUp.Store(true)
-		}
+// roam notes whether a job writes with keys that it has not declared. If so and its caller is leaving, it gives the run up and reports true.
+func (j *job) roam() bool {
+	if !slices.ContainsFunc(j.items, (*item).writesUndeclared) {
+		return false
 	}
+	j.run.roams.Store(true)
+	if !j.run.leaving.Load() {
+		return false
+	}
+	j.run.givenUp.Store(true)
+	return true
 }
