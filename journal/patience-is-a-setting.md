@@ -1,5 +1,7 @@
 # Waiting through an outage is a setting
 
+The defaults that this page chose lost jobs. [A stall costs no job](a-stall-costs-no-job.md) has what replaced them.
+
 ## The problem
 
 Release 0.9 told workers from applications by their driver's name and by the keys that they had used, and a connection stayed a worker's for good. Model-made tests showed the price:

@@ -12,15 +12,15 @@ import (
 func leaderlessWorld(t *testing.T) *world {
 	w := newWorld(t, 4)
 	w.leader, w.planner = 0, 0
-	w.call(true).want(t, ErrNotApplied, DefaultHold)
+	w.call(false).want(t, ErrNotApplied, DefaultHold)
 	return w
 }
 
-func TestALeaderlessShardFailsFast(t *testing.T) {
+func TestALeaderlessShardFailsReadsFast(t *testing.T) {
 	w := leaderlessWorld(t)
-	w.call(true).want(t, ErrNotApplied, ms)
+	w.call(false).want(t, ErrNotApplied, ms)
 	w.run(5 * time.Second)
-	w.call(true).want(t, ErrNotApplied, 100*ms)
+	w.call(false).want(t, ErrNotApplied, 100*ms)
 }
 
 func TestOneVotersIgnoranceFailsNoCall(t *testing.T) {
@@ -28,7 +28,7 @@ func TestOneVotersIgnoranceFailsNoCall(t *testing.T) {
 		w := leaderlessWorld(t)
 		w.run(5 * time.Second)
 		w.leader, w.term, w.unaware = leader, w.term+1, true
-		w.call(true).want(t, nil, 200*ms)
+		w.call(false).want(t, nil, 200*ms)
 	}
 }
 
@@ -39,11 +39,11 @@ func TestVotersThatAreBackAreAskedBeforeACallFails(t *testing.T) {
 	for id := cluster.NodeID(2); id <= 6; id++ {
 		w.dead[id] = true
 	}
-	w.call(true).want(t, ErrUnknown, DefaultHold)
+	w.call(false).want(t, ErrNotApplied, DefaultHold)
 	clear(w.dead)
 	w.leader, w.term, w.unaware, w.answer = 4, w.term+1, true, nil
 	w.run(300 * ms)
-	w.call(true).want(t, nil, 200*ms)
+	w.call(false).want(t, nil, 200*ms)
 }
 
 func TestAFailingShardsRouteIsCheckedAfterAPause(t *testing.T) {
@@ -54,13 +54,42 @@ func TestAFailingShardsRouteIsCheckedAfterAPause(t *testing.T) {
 		for id := cluster.NodeID(1); id <= 5; id++ {
 			w.dead[id] = true
 		}
-		w.call(true)
-		w.call(true).want(t, ErrNotApplied, ms)
+		w.call(false)
+		w.call(false).want(t, ErrNotApplied, ms)
 		if w.run(5 * time.Second); !rebuilt {
-			w.call(true).want(t, ErrNotApplied, 100*ms)
+			w.call(false).want(t, ErrNotApplied, 100*ms)
 			continue
 		}
 		w.leader, w.term = 6, w.term+1
-		w.call(true).want(t, nil, wire.MapInterval)
+		w.call(false).want(t, nil, wire.MapInterval)
+	}
+}
+
+func TestAWriteHasItsWholeHoldOnAShardThatIsFailing(t *testing.T) {
+	for _, waited := range []time.Duration{0, time.Second} {
+		for _, outage := range []func(*world){
+			func(w *world) { w.leader = 0 },
+			func(w *world) { w.script(wire.Unsafe) },
+			func(w *world) {
+				for _, m := range w.machines {
+					w.dead[m.ID] = true
+				}
+			},
+		} {
+			w := newWorld(t, 1)
+			leader := w.leader
+			w.planner = 0
+			outage(w)
+			w.call(true)
+			e, start := &ended{}, w.now
+			w.step(func() {
+				w.router.Submit(Call{Write: true, Waited: waited, Body: []byte("write"), Done: func(r Result) { *e = ended{r, true, w.now - start} }})
+			})
+			w.run(DefaultHold / 2)
+			clear(w.dead)
+			w.leader, w.answer = leader, nil
+			w.run(DefaultHold / 2)
+			e.want(t, nil, DefaultHold)
+		}
 	}
 }

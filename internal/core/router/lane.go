@@ -54,7 +54,8 @@ func (r *Router) hold(c *call, why obstacle) {
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
-	hopeless := why == parked || (failing && r.routes.conclusive(c.Shard, why))
+	// A write has its whole hold whatever others have found, since the stall may end meanwhile.
+	hopeless := why == parked || (!c.Write && failing && r.routes.conclusive(c.Shard, why))
 	if c.Write {
 		r.noteRefused(c.Shard, why)
 	}

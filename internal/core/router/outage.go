@@ -27,9 +27,9 @@ func (r *Router) noteOutage(c *call) {
 
 func (o obstacle) leaderless() bool { return o == noVoter || o == noLeader || o == silentLeader }
 
-// waitedOut returns an error if a new call's command has waited through an outage.
+// waitedOut returns an error if a new call's command has waited through an outage. A write must have waited for its whole hold.
 func (r *Router) waitedOut(c *Call, id cluster.ShardID) error {
-	if c.Waited == 0 {
+	if c.Waited == 0 || (c.Write && c.Waited < r.options.WriteHold-holdSlack) {
 		return nil
 	}
 	o := r.routes.shards[id].outages[codec.Flag(c.Write)]

@@ -180,16 +180,19 @@ func TestOwnPauseIsNoAlarm(t *testing.T) {
 	}
 }
 
-func TestFailingShardFailsFastUntilItSucceeds(t *testing.T) {
+func TestFailingShardFailsReadsFastUntilItSucceeds(t *testing.T) {
 	w := newWorld(t, 4)
 	w.script(wire.Unsafe)
 	w.call(true).want(t, ErrNotApplied, DefaultHold)
-	w.call(true).want(t, ErrNotApplied, ms)
 	w.script(wire.Unsafe, wire.OK)
 	w.call(false).want(t, nil, 5*ms) // reads are judged apart
-	w.call(true).want(t, nil, ms)
+	w.script(wire.Unsafe)
+	w.call(false).want(t, ErrNotApplied, DefaultHold)
+	w.call(false).want(t, ErrNotApplied, ms)
+	w.script(wire.OK)
+	w.call(false).want(t, nil, ms)
 	w.script(wire.Unsafe, wire.OK)
-	w.call(true).want(t, nil, 5*ms)
+	w.call(false).want(t, nil, 5*ms)
 }
 
 func TestAnySuccessEndsFailingFastForReads(t *testing.T) {
@@ -215,7 +218,7 @@ func TestOutageAndReturn(t *testing.T) {
 		w.dead[m.ID] = true
 	}
 	w.call(true).want(t, ErrUnknown, DefaultHold)
-	w.call(true).want(t, ErrNotApplied, 0)
+	w.call(true).want(t, ErrNotApplied, DefaultHold)
 	clear(w.dead)
 	w.run(time.Second)
 	w.call(true).want(t, nil, ms)

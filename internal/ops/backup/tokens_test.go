@@ -203,8 +203,8 @@ func TestNoJobTakesAWorkersReply(t *testing.T) {
 	// The OKs in two places would give a client's transaction a second record.
 	queued := [][]byte{command.Append(nil, "set", "{n}a", "1"), command.Append(nil, "incr", "{n}b")}
 	requests := func(i int) (all []command.Args) {
-		single, _ := command.WithToken(command.Words("incr", "{n}c"), hidden(2*i), false)
-		multi, _ := command.WithToken(command.Transaction(nil, queued), hidden(2*i+1), false)
+		single, _ := command.WithToken(command.Words("incr", "{n}c"), hidden(2*i), false, cluster.Format8)
+		multi, _ := command.WithToken(command.Transaction(nil, queued), hidden(2*i+1), false, cluster.Format8)
 		return []command.Args{single, multi}
 	}
 	bothTools(t, func(t *testing.T, jobOf func([]command.Entry) job) {

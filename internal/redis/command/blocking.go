@@ -64,6 +64,15 @@ func (s *Spec) Block(args Args) (*Block, error) {
 // MayBlock reports whether any call of the command waits.
 func (s *Spec) MayBlock() bool { return s.block != nil }
 
+// TakesJobs reports whether the command takes something out of a queue that only its reply names. If that reply were lost, nobody would do the job.
+func (s *Spec) TakesJobs() bool {
+	switch s.Name {
+	case "lpop", "rpop", "lmpop", "lmove", "rpoplpush", "spop", "zpopmin", "zpopmax", "zmpop":
+		return true
+	}
+	return s.MayBlock() && s.Has(Write)
+}
+
 // ready is "_ready command...", the body of a watch.
 func ready(x *Request, args Args) error {
 	start := len(x.Out)

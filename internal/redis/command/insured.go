@@ -52,11 +52,16 @@ const mostGatheredWords, mostGatheredBulk = 4096, 16
 
 // WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
 // In a transaction that adds a reply, for WithoutTokensReply. Spans means that it has several tags.
-func WithToken(args, once Args, spans bool) (_ Args, addsReply bool) {
+// Before cluster.Format9 a token needs a key.
+func WithToken(args, once Args, spans bool, format cluster.Format) (_ Args, addsReply bool) {
 	if EncodedLen(args)+2*EncodedLen(once) > MaxRequestBytes {
 		return nil, false
-	} else if !Is(args[0], "_exec") {
-		if once = slices.Concat(once, args); len(once) > MaxArgs || checkOnce(once) != nil {
+	}
+	needsKey := format < cluster.Format9 || !IsDated(once[1])
+	if !Is(args[0], "_exec") {
+		once = slices.Concat(once, args)
+		keys, _ := wrappedKeys(once)
+		if len(once) > MaxArgs || checkOnce(once) != nil || (needsKey && len(keys) == 0) {
 			return nil, false
 		}
 		return once, false
@@ -66,10 +71,14 @@ func WithToken(args, once Args, spans bool) (_ Args, addsReply bool) {
 	for _, encoded := range args[2:] {
 		queued, _, _ := sources.read(encoded, nil)
 		spec, err := Find(queued)
-		if err != nil || spec.Has(Wraps) {
+		if err != nil || standsAlone(queued) {
 			return nil, false
 		}
 		keys, _ := spec.KeysIn(queued)
+		if spec.Has(Wraps) {
+			own, _ := ParseOnce(queued)
+			spec = Lookup(own.Command[0])
+		}
 		if spec.Has(bulk) {
 			bulky++
 		}
@@ -79,10 +88,31 @@ func WithToken(args, once Args, spans bool) (_ Args, addsReply bool) {
 		}
 		hasKey = hasKey || len(keys) > 0
 	}
-	if !hasKey || len(args) > MaxArgs {
+	if (needsKey && !hasKey) || len(args) > MaxArgs {
 		return nil, false
 	}
 	return append(slices.Clip(args), Append(nil, once...)), true
+}
+
+// OwnTokenLife returns how long the token is remembered that a client has given a whole command or Transaction, or zero if it has given none.
+// It is LongestDoubt at most.
+func OwnTokenLife(args Args) time.Duration {
+	var own *Once
+	switch {
+	case Is(args[0], "_exec"):
+		own, _, _ = transactionOnce(args[2:])
+	case Is(args[0], "once"):
+		parsed, _ := ParseOnce(args)
+		own = &parsed
+	}
+	if own == nil {
+		return 0
+	}
+	unit := time.Millisecond
+	if own.unit == seconds {
+		unit = time.Second
+	}
+	return time.Duration(min(own.life, int64(LongestDoubt/unit))) * unit
 }
 
 // WithoutTokensReply returns the reply that such a transaction would have had without its ONCE.

@@ -102,7 +102,11 @@ func checkOnce(args Args) error {
 			return err
 		}
 	}
-	if keys, _ := spec.KeysIn(o.Command); len(keys) == 0 || (!spec.Has(Write) && !IsDated(o.Token)) {
+	keys, _ := spec.KeysIn(o.Command)
+	if IsDated(o.Token) && (len(keys) > 0 || spec.Has(Script)) {
+		return nil
+	}
+	if len(keys) == 0 || !spec.Has(Write) {
 		return errTokenNoWrite
 	}
 	return nil
@@ -256,6 +260,9 @@ func (o *Once) find(x *Request, commands []Args) (first keyspace.Head, err error
 				keys = append(keys, some[i])
 			}
 		}
+	}
+	if len(keys) == 0 && IsDated(o.Token) { // a request without keys is sent to the tag of the empty key
+		return findDated(x, o.Token, nil)
 	}
 	if len(keys) == 0 {
 		return first, errTokenNoKey

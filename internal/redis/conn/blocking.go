@@ -39,6 +39,7 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 	case block == nil:
 		return c.forward(spec, args)
 	}
+	c.patient = c.mayBePatient()
 	b := &blocker{session: c, spec: spec, args: args, block: block, deadline: Never}
 	c.await(c.pipe.settled, func() {
 		if denied := c.permit(spec, args); denied != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // eventsSetting is the one setting that can be changed. The shards keep it.
@@ -34,7 +33,7 @@ func (c *session) config(args command.Args) ([]byte, error) {
 			{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", fmt.Sprint(command.Databases)},
 			{"maxclients", fmt.Sprint(s.MaxClients)}, {"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
 			{eventsSetting, events.String()}, {"proto-max-bulk-len", fmt.Sprint(command.MaxValueBytes)}, {"save", ""}, {"timeout", "0"},
-			{"patient-keys", string(bytes.Join(s.patientKeys, []byte(",")))},
+			{"patient-keys", string(bytes.Join(s.patientKeys.all, []byte(",")))},
 			{"slowlog-log-slower-than", fmt.Sprint(s.SlowlogOver.Microseconds())}, {"slowlog-max-len", fmt.Sprint(slowlogEntries)},
 		} {
 			if asked(setting[0]) {
@@ -60,13 +59,5 @@ func (c *session) setEvents(args command.Args) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := c.shared
-	return c.visit(op{hash: noKeys}, args, func(k command.Keyspace) ([]byte, error) {
-		return survey(s, func() ([]byte, error) {
-			if err := k.SetEventKinds(kinds); err != nil {
-				return nil, resp.Error(unknown + "some shards may have the old setting: " + reason(err))
-			}
-			return okReply, nil
-		})
-	})
+	return c.changeEveryShard(op{hash: noKeys}, args, "some shards may have the old setting", func(k command.Keyspace) error { return k.SetEventKinds(kinds) })
 }

@@ -130,9 +130,13 @@ func (c *Conn) Flush() State {
 	if p.vigil != nil && !p.broken && c.session.waitsWithoutRight() {
 		c.dismiss()
 	}
-	if p.tick(); c.session.blocking && c.session.pausedUntil != 0 && in.pending() {
+	p.tick()
+	switch s := &c.session; {
+	case p.retries.awaitsRoom:
+		p.retries.sound()
+	case s.blocking && s.pausedUntil != 0 && in.pending():
 		p.retries.sound() // for the commands behind it
-	} else if p.vigil == nil && !c.session.blocking {
+	case p.vigil == nil && !s.blocking:
 		p.retries.rest()
 	}
 	if in.over && !p.ended && p.settled() {
@@ -185,5 +189,9 @@ func (c *Conn) Name() string { return c.pipe.labels.Load().name }
 // Hoarded returns the memory that only the client can free, and has long left waiting.
 func (c *Conn) Hoarded() int {
 	now := c.pipe.now
+	if c.in.stalled && c.pipe.retries.watching() { // the gateway has stopped reading, so the client can finish nothing
+		c.in.unfinished.excuse(now)
+		c.session.queued.excuse(now)
+	}
 	return c.pipe.unread.overdue(now) + c.in.unfinished.overdue(now) + c.session.queued.overdue(now)
 }

@@ -37,8 +37,17 @@ func (c *session) handle(args command.Args) {
 		c.afterChanges(func() { c.handle(args) })
 		return
 	}
-	if c.begin(spec); err == nil {
+	crowdedOut := false
+	if err == nil {
 		c.notePatience(spec, args)
+		crowdedOut = c.trusted && c.isPatient() && spec.OnShard() && !c.hasRoomFor(spec, args)
+	}
+	if crowdedOut && !c.pipe.dismissed() {
+		c.awaitRoom(func() bool { return c.hasRoomFor(spec, args) }, func() { c.handle(args) })
+		return
+	}
+	c.begin(spec)
+	if err == nil {
 		err = c.permit(spec, args)
 	}
 	if spec == nil && c.trusted {
@@ -52,6 +61,8 @@ func (c *session) handle(args command.Args) {
 		// A web page can make a browser send commands to loopback, inside an HTTP request.
 		c.quitting = true
 	case err != nil:
+	case crowdedOut:
+		err = errOverloaded
 	case c.onlyListens(spec):
 		err = c.answerListener(spec, args)
 	case c.tx.unselected && spec.UsesDatabase():
@@ -66,6 +77,7 @@ func (c *session) handle(args command.Args) {
 		err = c.route(spec, args)
 	}
 	c.conclude(args, nil, err)
+	c.overdraws = c.overdraws && c.tx.open
 }
 
 // conclude answers the command in hand, unless there is neither a reply nor an error.
@@ -168,6 +180,7 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 func (c *session) submit(o op, args command.Args, then func()) {
 	o.mayWait = !o.write || c.patient
 	if o.write && c.patient {
+		o.tokenLife = command.OwnTokenLife(args)
 		args = c.shared.insure(&o, args)
 	}
 	args = c.tx.db.In(args)

@@ -1,8 +1,10 @@
 package conn
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -95,14 +97,38 @@ func flush(do func(command.Keyspace) error) handler {
 		if len(args) > 2 || (len(args) == 2 && !command.Is(args[1], "sync") && !command.Is(args[1], "async")) {
 			return nil, command.ErrSyntax
 		}
-		s := c.shared
-		return c.visit(op{hash: anyTag, write: true}, args, func(k command.Keyspace) ([]byte, error) {
-			return survey(s, func() ([]byte, error) {
-				if err := do(k); err != nil {
-					return nil, resp.Error(unknown + "some keys may be left: " + reason(err))
-				}
-				return okReply, nil
-			})
-		})
+		return c.changeEveryShard(op{hash: anyTag, write: true}, args, "some keys may be left", do)
 	}
+}
+
+// changeEveryShard is visit for a change that is made shard by shard, and that replies OK. Once a part of it may have
+// applied, a failure is UNKNOWN, with a remark. So a patient one begins only when every shard answers.
+func (c *session) changeEveryShard(o op, args command.Args, remark string, change func(command.Keyspace) error) ([]byte, error) {
+	s, patient := c.shared, c.patient
+	o.mayWait = patient
+	run := func(k command.Keyspace) ([]byte, error) {
+		if patient {
+			_, err := k.QuickCensus(false)
+			if err != nil {
+				return nil, err
+			}
+		}
+		var begun atomic.Bool
+		ask := k.Ask
+		k.Ask = func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
+			v, err := ask(shard, write, args)
+			if write && !errors.Is(err, router.ErrNotApplied) {
+				begun.Store(true)
+			}
+			return v, err
+		}
+		err := change(k)
+		if err != nil && (begun.Load() || !mayPass(err)) {
+			err = resp.Error(unknown + remark + ": " + reason(err))
+		}
+		return okReply, err
+	}
+	return c.visit(o, args, func(k command.Keyspace) ([]byte, error) {
+		return survey(s, func() ([]byte, error) { return run(k) })
+	})
 }

@@ -95,6 +95,13 @@ func (h *hoard) set(bytes int, now time.Duration) {
 	}
 }
 
+// excuse has the client's time begin again.
+func (h *hoard) excuse(now time.Duration) {
+	if h.since != 0 {
+		h.since = now
+	}
+}
+
 // overdue returns the bytes, if there have been many for hoardTime.
 func (h *hoard) overdue(now time.Duration) int {
 	if h.since == 0 || now-h.since < hoardTime {

@@ -68,8 +68,9 @@ func (p *pipeline) withholds(o *op, err error) bool {
 		p.yield()
 		return true
 	}
-	// Large reads wait only in an eighth of the memory, so that they keep no other shard's large commands out.
-	if o != p.ops.Front() || p.timeToWait() <= leastRest || !o.mayRepeat(err) || (p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/8) {
+	// Large lone reads wait only in a share of the memory, so that they keep no other shard's large commands out. For patient commands, see room.go.
+	crowds := !o.patient && p.held > leastBytes && p.shared.held.Load() > int64(p.shared.Memory.Commands)/waitingShare
+	if o != p.ops.Front() || p.timeToWait() <= leastRest || !o.mayRepeat(err) || crowds {
 		return false
 	}
 	p.vigil = &vigil{failure: err, failedAt: p.now, resting: true}

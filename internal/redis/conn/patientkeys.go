@@ -2,6 +2,7 @@ package conn
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -9,36 +10,93 @@ import (
 // JobKeys stands for jobPatterns, among Options.PatientKeys.
 const JobKeys = "@jobs"
 
-// jobPatterns match the default names of job libraries that exit at an error, or drop the job in hand.
-// Sidekiq's names, such as "retry" and "queue:mail", are left out, because ordinary applications use them too.
-// No pattern starts with a wildcard, so an unrelated key fails each of them at its first bytes.
-var jobPatterns = []string{
-	"rq:*", "bull:*", "socket.io*",
-	"celery", "celery\x06\x16*", "celery-task*", "_kombu.*", "unacked", "unacked_index", "unacked_mutex", "/*.celery*",
+// sidekiqProcess matches the name that a Sidekiq process gives itself: its host, its process id, and twelve hexadecimal digits.
+var sidekiqProcess = "*:[0-9]*:" + strings.Repeat("[0-9a-f]", 12)
+
+// jobPatterns match the keys and channels of the libraries that exit at an error, or drop the job in hand.
+// TestDefaultPatternsCoverTheLibrariesKeys, in test/clients, records what each library uses and compares.
+var jobPatterns = slices.Concat(
+	[]string{"rq:*"},
+	[]string{"bull:*"},
+	[]string{"asynq:*"},
+	// socket.io
+	[]string{"socket.io*", "sio:session:*"},
+	// Django Channels
+	[]string{"asgi*"},
+	// Celery. A queue with any name has its lists of priorities under the second pattern.
+	[]string{"celery*", "*\x06\x16[0-9]", "chord-unlock-*", "_kombu.*", "unacked", "unacked_index", "unacked_mutex", "/*.celery*", "*.celery.pidbox"},
+	// Sidekiq
+	[]string{
+		"queue:*", "queues", "schedule", "retry", "dead", "processes", "process_cleanup", "stat:processed*", "stat:failed*",
+		"j|*", "h|*", "it-" + strings.Repeat("[0-9a-f]", 24),
+		sidekiqProcess, sidekiqProcess + ":work", sidekiqProcess + ":workers", sidekiqProcess + "-signals",
+	},
+)
+
+// patterns are globs for keys and channels. Every key of every command is tried on them, so they are indexed.
+type patterns struct {
+	all command.Args
+	// byFirst has the globs that start with a plain byte, by that byte. wild has the others.
+	byFirst [256]command.Args
+	wild    []wildGlob
 }
 
-// patterns are globs for keys and channels.
-type patterns command.Args
+// wildGlob is a glob that starts with a wildcard. Its command.GlobTail rules most keys out at once.
+type wildGlob struct {
+	glob, tail []byte
+	tailBytes  int
+}
 
-func newPatterns(setting []string) patterns {
+// globSyntax has the bytes that do not stand for themselves in a glob.
+const globSyntax = `*?[]\`
+
+func newPatterns(setting []string) *patterns {
 	at := slices.Index(setting, JobKeys)
 	if at >= 0 {
 		setting = slices.Concat(setting[:at], jobPatterns, setting[at+1:])
 	}
-	return patterns(command.Words(setting...))
+	ps := &patterns{all: command.Words(setting...)}
+	for _, glob := range ps.all {
+		if len(glob) > 0 && strings.IndexByte(globSyntax, glob[0]) < 0 {
+			ps.byFirst[glob[0]] = append(ps.byFirst[glob[0]], glob)
+			continue
+		}
+		tail, tailBytes := command.GlobTail(glob)
+		ps.wild = append(ps.wild, wildGlob{glob, tail, tailBytes})
+	}
+	return ps
+}
+
+// has reports whether a key or a channel matches.
+func (ps *patterns) has(name []byte) bool {
+	if len(name) > 0 {
+		for _, glob := range ps.byFirst[name[0]] {
+			if command.Match(glob, name) {
+				return true
+			}
+		}
+	}
+	for _, w := range ps.wild {
+		if len(name) >= w.tailBytes && command.Match(w.tail, name[len(name)-w.tailBytes:]) && command.Match(w.glob, name) {
+			return true
+		}
+	}
+	return false
 }
 
 // match reports whether a command names a key or a channel that matches.
-func (ps patterns) match(spec *command.Spec, args command.Args) bool {
+// A script that declares no key has its keys among its other arguments, so those count instead.
+func (ps *patterns) match(spec *command.Spec, args command.Args) bool {
 	names, step := spec.KeysIn(args)
-	if spec.Keys.Channel {
+	switch {
+	case spec.Keys.Channel:
 		names, step = args[1:2], 1
+	case spec.Has(command.Script) && len(names) == 0:
+		names = args[3:]
 	}
 	for i := 0; i < len(names); i += step {
-		for _, pattern := range ps {
-			if command.Match(pattern, names[i]) {
-				return true
-			}
+		if len(names[i]) <= command.MaxKeyBytes && ps.has(names[i]) {
+			return true
 		}
 	}
 	return false

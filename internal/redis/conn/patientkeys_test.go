@@ -1,13 +1,16 @@
 package conn
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-func TestOnlyASettingMakesAWriteWait(t *testing.T) {
+func TestOnlyItsKindOrASettingMakesAWriteWait(t *testing.T) {
 	for _, c := range []struct {
 		options Options
 		name    string
@@ -21,12 +24,22 @@ func TestOnlyASettingMakesAWriteWait(t *testing.T) {
 		{last: "publish /0.celeryev/worker.heartbeat beat", waits: true},
 		{last: "incr cart", name: "shop:patient:unordered", waits: true},
 		{last: "lpush emails task", options: Options{PatientKeys: []string{"e?ail*"}}, waits: true},
+		{last: "zadd retry 1 a", waits: true},
+		{last: "lpush queue:mail a", waits: true},
+		{last: "unlink web-1:4711:0123456789ab:work", waits: true},
+		{last: "llen emails\x06\x163;llen emails\x06\x166", waits: true},
+		{last: "eval return(redis.call('incr',ARGV[1])) 0 asgi:orders", waits: true},
+		{last: "lpop mail", waits: true},
+		{last: "xread block 100 streams events $", waits: true},
 		{last: "incr cart"},
 		{last: "mset cart rq:n other rq:n"},
 		{last: "multi;incr cart;exec"},
-		{last: "incr session:\x06\x163"},
-		{last: "zadd retry 1 a"},
-		{last: "lpush queue:mail a"},
+		{last: "incr session:\x06\x163x"},
+		{last: "incr stat:visits"},
+		{last: "lpush mail a"},
+		{last: "eval return(redis.call('incr',KEYS[1])) 1 cart rq:n"},
+		{last: "lpop mail", name: "impatient"},
+		{last: "brpop mail 1", options: Options{Hold: 3 * time.Second}},
 		{last: "eval return(redis.call('incr',KEYS[1])) 1 orders:stalled"},
 		{last: "incr cart", name: "patient:shop"},
 		{last: "incr rq:n", name: "impatient"},
@@ -45,6 +58,35 @@ func TestOnlyASettingMakesAWriteWait(t *testing.T) {
 				w.finish()
 			})
 		}
+	}
+}
+
+func TestIndexedPatternsMatchAsTheirGlobsDo(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	draw := func() string {
+		const alphabet = `ab*?[]\^-`
+		word := make([]byte, random.IntN(6))
+		for i := range word {
+			word[i] = alphabet[random.IntN(len(alphabet))]
+		}
+		return string(word)
+	}
+	for range 20_000 {
+		glob := draw()
+		indexed := newPatterns([]string{glob})
+		for range 30 {
+			name := []byte(draw())
+			if indexed.has(name) != command.Match([]byte(glob), name) {
+				t.Fatalf("%q on %q", glob, name)
+			}
+		}
+	}
+}
+
+func BenchmarkAnOrdinaryKeyMissesThePatientKeys(b *testing.B) {
+	jobs, key := newPatterns([]string{JobKeys}), []byte("session:1234567:cart")
+	for b.Loop() {
+		jobs.has(key)
 	}
 }
 

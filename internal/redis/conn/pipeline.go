@@ -62,6 +62,8 @@ type op struct {
 	insured, hidesToken bool
 	// datedToken is the number of a dated token that was issued for it, or zero.
 	datedToken uint64
+	// tokenLife is that of its client's own token, if it is a patient write with one, and otherwise zero.
+	tokenLife time.Duration
 	// recorded means that it is a read which was given a token, and travels as a write.
 	recorded bool
 	// forbidden means that its user has lost a right to it since it came.
@@ -230,7 +232,7 @@ func (p *pipeline) tooMuch(bytes int) bool {
 
 // crowded reports whether further commands should wait.
 func (p *pipeline) crowded() bool {
-	return p.windowFull() || (p.ops.Len() >= busyWindow && p.shared.calls.Load() > busyCalls) || p.tooMuch(p.held)
+	return p.windowFull() || (p.ops.Len() >= busyWindow && p.shared.calls.Load() > busyCalls) || p.tooMuch(p.held) || p.fillsWaitingShare()
 }
 
 // backedUp reports whether large replies should wait for the client to read.
@@ -250,6 +252,9 @@ func (p *pipeline) add(o op) {
 	*queued = o
 	p.charge(o.bytes())
 	p.ops.PushBack(queued)
+	if o.patient {
+		p.shared.patientOps.Add(1)
+	}
 	p.deepest = max(p.deepest, p.ops.Len())
 	if o.write && o.refusal == nil {
 		o.refusal = p.bans.refusal(p.at, &o)
@@ -260,7 +265,7 @@ func (p *pipeline) add(o op) {
 		p.refuse(queued, o.refusal)
 	case p.tooLate(queued) != nil:
 		p.refuse(queued, p.tooLate(queued))
-	case !fits && o.job == nil:
+	case !fits && o.job == nil && !o.patient: // a patient command has waited for room
 		p.refuse(queued, errOverloaded)
 	case o.write && o.patient:
 		p.retries.recordReads()
@@ -323,6 +328,9 @@ func (p *pipeline) advance() {
 		}
 		p.charge(-o.bytes())
 		p.ops.PopFront()
+		if o.patient {
+			p.shared.patientOps.Add(-1)
+		}
 		p.tags.noteRemoval()
 		p.answeredAt = p.now
 		*o = op{}

@@ -70,7 +70,7 @@ func (p *pipeline) seekRoom() bool {
 		s.reserve.moved.Store(int64(p.now))
 		pl.taken, pl.wanted = true, true
 		return true
-	case p.now-max(began, time.Duration(s.reserve.moved.Load())) <= s.WriteHold && p.now-began <= ClientTimeout:
+	case p.retries.leadsPatiently(), p.now-max(began, time.Duration(s.reserve.moved.Load())) <= s.WriteHold && p.now-began <= ClientTimeout:
 		p.probe.due = p.now + roomCheck
 		return false
 	}

@@ -119,7 +119,7 @@ func (p *pipeline) takeResult(o *op, result txn.Result) {
 		p.refuse(o, readFailure(result.Err))
 	case !p.shared.pressed():
 		p.answer(o, result.Reply)
-	case size > opBytes && o.write && !p.shared.finishes(0):
+	case size > opBytes && o.write && !o.patient && !p.shared.finishes(0):
 		p.refuse(o, errReplyDropped)
 	case size <= command.PrefixReplyBytes:
 		p.answer(o, bytes.Clone(result.Reply)) // or it would pin its whole frame

@@ -122,7 +122,7 @@ func (c *session) script(args command.Args) ([]byte, error) {
 func (s *Shared) shareScript(store command.Keyspace, sha string) (bool, error) {
 	stored, err := store.Script(sha)
 	if err != nil {
-		return false, readFailure(err)
+		return false, err
 	} else if stored != nil {
 		return true, nil
 	}

@@ -36,6 +36,8 @@ type session struct {
 	mailbox      mailbox
 	// publisher numbers its messages.
 	publisher command.Publisher
+	// overdraws means that it may finish its command or its transaction whatever the memory: see room.go.
+	overdraws bool
 	// poppedLater means that its last pop of several keys found the first empty.
 	poppedLater bool
 
@@ -66,7 +68,7 @@ func (c *session) limits(begun bool) resp.Limits {
 	switch {
 	case !c.trusted:
 		return strangerLimits
-	case c.shared.pressed() && (!begun || !c.shared.finishes(lightBytes)):
+	case !c.overdraws && c.shared.pressed() && (!begun || !c.shared.finishes(lightBytes)):
 		return pressedLimits
 	}
 	return userLimits
@@ -74,21 +76,28 @@ func (c *session) limits(begun bool) resp.Limits {
 
 // take handles what the reader has returned.
 func (c *session) take(args command.Args, err error, came time.Duration) {
-	if c.words, c.came, c.began, c.counted = len(args), came, c.pipe.now, false; err == nil {
+	c.words, c.counted = len(args), false
+	c.came, c.began = came, c.pipe.now
+	switch {
+	case err == nil:
 		c.handle(args)
-		return
-	}
-	switch c.begin(command.Lookup(c.reader.Name())); {
 	case !errors.Is(err, resp.ErrTooLarge):
 		c.quitting = true
+		c.refuseUnread(err)
 	case !c.trusted:
-		err = errNoAuth
-	case c.reader.Limits == pressedLimits:
-		err = errOverloaded
-	default:
-		err = command.ErrRequestSize
+		c.refuseUnread(errNoAuth)
+	case c.reader.Limits != pressedLimits:
+		c.refuseUnread(command.ErrRequestSize)
+	case !c.putsOffArrival():
+		c.refuseUnread(errOverloaded)
 	}
+}
+
+// refuseUnread answers a command that the reader has not taken whole.
+func (c *session) refuseUnread(err error) {
+	c.begin(command.Lookup(c.reader.Name()))
 	c.refuse(err, c.reader.Begun(), false)
+	c.overdraws = false
 }
 
 // await puts off the rest of the command in hand.

@@ -48,7 +48,7 @@ func (c *session) grow(words, bytes int) error {
 	if t.words+words > command.MaxArgs || t.bytes+bytes > command.MaxRequestBytes {
 		return command.ErrRequestSize
 	}
-	if c.shared.pressed() && t.bytes+bytes > lightBytes {
+	if c.shared.pressed() && t.bytes+bytes > lightBytes && !t.patient { // a patient command has waited for room
 		return errOverloaded
 	}
 	t.words, t.bytes = t.words+words, t.bytes+bytes

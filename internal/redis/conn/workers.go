@@ -10,9 +10,10 @@ import (
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// A patient command sees an outage as a pause. A command is patient if it names a patient key (patientkeys.go), or if its
-// connection's name says so. When a try fails, the command stays in the queue, with all behind it, and waits as a lone read does.
-// A patient write gets a hidden token, so that it applies once even if a try has ended as UNKNOWN.
+// A patient command sees an outage as a pause. A command is patient if it takes a job or waits for one, if it names a patient
+// key (patientkeys.go), or if its connection's name says so. When a try fails, the command stays in the queue, with all behind it,
+// and waits as a lone read does. A patient write gets a hidden token, so that it applies once even if a try has ended as UNKNOWN.
+// One with a token of its client's is tried again for half of that token's life.
 
 const (
 	// doubtfulFor is how long a write in doubt is tried again below cluster.Format8, where its token expires unnoticed.
@@ -23,17 +24,20 @@ const (
 	longestSilence, watchEvery = 3 * time.Second, 500 * time.Millisecond
 )
 
+// mayBePatient reports whether the settings let any command of the connection be patient.
+func (c *session) mayBePatient() bool { return !c.wishes.impatient && c.shared.longestWait == Never }
+
 // notePatience applies the settings to the command in hand. No earlier command has a part in that.
 func (c *session) notePatience(spec *command.Spec, args command.Args) {
-	allowed := !c.wishes.impatient && c.shared.longestWait == Never
-	c.patient = allowed && (c.wishes.patient || c.shared.patientKeys.match(spec, args))
+	c.patient = c.mayBePatient() && (c.wishes.patient || spec.TakesJobs() || c.shared.patientKeys.match(spec, args))
 	c.guarded = c.patient && spec.Has(command.Script) && c.shared.guardedKeys.match(spec, args)
 }
 
 // insure returns the words of an op with a hidden token, or as they are if the op cannot have one.
 func (s *Shared) insure(o *op, args command.Args) command.Args {
 	var born cluster.Millis
-	if s.Backend.Format() >= cluster.Format8 {
+	format := s.Backend.Format()
+	if format >= cluster.Format8 {
 		born = s.Backend.Time()
 	}
 	number := s.tokens.issue(o, born != 0)
@@ -41,7 +45,7 @@ func (s *Shared) insure(o *op, args command.Args) command.Args {
 		o.datedToken = number
 	}
 	once := command.HiddenOnce(s.Session, number, born)
-	insured, addsReply := command.WithToken(args, once, o.others != nil)
+	insured, addsReply := command.WithToken(args, once, o.others != nil, format)
 	if insured == nil {
 		return args
 	}
@@ -56,6 +60,8 @@ type retrier struct {
 	// stopSounding is from Host.Sound, or nil.
 	stopSounding func()
 	pause        pause
+	// awaitsRoom means that a patient command is put off for a shortage of memory.
+	awaitsRoom bool
 }
 
 // recordReads is for the write that has just joined the queue. The patient reads between it and an unsent write get tokens too, which record their replies.
@@ -96,6 +102,10 @@ func companions(ops []*op) []*op {
 			return ops[:i]
 		case hasPatient && hasWrite && !ops[0].write: // a parked shard serves the first read, but only in a call without writes
 			return ops[:i]
+		case o.tokenLife != 0 && o.doubt != nil && i > 0: // only the first command's time in doubt is minded
+			return ops[:i]
+		case o.tokenLife != 0: // a refusal does not spend its token, so its repeat could land after the commands behind it
+			return ops[:i+1]
 		case o.hidesToken: // its token may abort it, and nothing behind it may run before it has been sent without that
 			return ops[:i+1]
 		}
@@ -143,23 +153,37 @@ func (p *retrier) noteTry(o *op, err error, began time.Duration) {
 	}
 	cause, routed := errors.AsType[*router.Error](err)
 	switch {
-	case o.insured && o.doubt == nil && errors.Is(err, router.ErrUnknown):
-		o.doubt = &doubt{failure: err, until: began + doubtfulFor}
-		if o.datedToken != 0 {
-			o.doubt.until = Never
-		}
+	case o.hasToken() && o.doubt == nil && errors.Is(err, router.ErrUnknown):
+		o.doubt = &doubt{failure: err, until: o.repeatsUntil(began)}
 	case routed && cause.Full: // which would take a pop, but not its token
 		p.uninsure(o)
 	}
 }
 
-// mayRepeat reports whether another try after a failure could end differently, and would do no harm.
-func (o *op) mayRepeat(err error) bool {
-	return mayPass(err) && (!o.write || o.insured || errors.Is(err, router.ErrNotApplied))
+// hasToken reports whether a patient write applies once, however often it is sent.
+func (o *op) hasToken() bool { return o.insured || o.tokenLife != 0 }
+
+// repeatsUntil returns how long a write may be tried again, if a try that began at some time may have applied.
+func (o *op) repeatsUntil(began time.Duration) time.Duration {
+	switch {
+	case o.tokenLife != 0:
+		return began + o.tokenLife/2
+	case o.datedToken != 0:
+		return Never
+	}
+	return began + doubtfulFor
 }
 
-// watching reports whether the first command is patient. The connection then has a turn every watchEvery.
-func (p *retrier) watching() bool { return p.ops.Len() > 0 && p.ops.Front().patient && !p.hungUp }
+// mayRepeat reports whether another try after a failure could end differently, and would do no harm.
+func (o *op) mayRepeat(err error) bool {
+	return mayPass(err) && (!o.write || o.hasToken() || errors.Is(err, router.ErrNotApplied))
+}
+
+// leadsPatiently reports whether the queue's first command is patient.
+func (p *retrier) leadsPatiently() bool { return p.ops.Len() > 0 && p.ops.Front().patient }
+
+// watching reports whether the client waits for a patient command. The connection then has a turn every watchEvery.
+func (p *retrier) watching() bool { return (p.leadsPatiently() || p.awaitsRoom) && !p.hungUp }
 
 // distrusts reports whether an op must wait for a close that a pause may have hidden.
 func (p *retrier) distrusts(o *op) bool { return o.write && !o.guarded && p.pause.hidesClose(p.now) }

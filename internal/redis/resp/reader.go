@@ -211,10 +211,25 @@ func (r *Reader) refuseIf(tooLarge bool) error {
 	if !tooLarge || r.discarding {
 		return nil
 	}
-	if r.discarding, r.name = true, nil; len(r.words) > 0 {
+	r.Discard()
+	return ErrTooLarge
+}
+
+// Discard refuses the command that is arriving, as Next does with one past the limits.
+func (r *Reader) Discard() {
+	r.discarding, r.name = true, nil
+	if len(r.words) > 0 {
 		r.name = r.word(r.words[0])
 	}
-	return ErrTooLarge
+}
+
+// Keep takes back the ErrTooLarge that Next has just returned, if the command is within wider limits so far. It reports whether it has.
+func (r *Reader) Keep(wider Limits) bool {
+	if !r.discarding || r.size > wider.Bytes || len(r.words)+r.moreWords+r.left > wider.Args {
+		return false
+	}
+	r.discarding, r.tooMany = false, false
+	return true
 }
 
 // takeWord reports whether the pending word has arrived.

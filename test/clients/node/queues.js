@@ -36,11 +36,11 @@ async function bullmq(name, connection) {
 }
 
 // A browser is connected to one of two servers, and the other speaks to it.
-async function socketIO(newAdapter) {
+async function socketIO(newAdapter, options = {}) {
   const newServer = async () => {
     const web = createServer().listen(0, "127.0.0.1");
     await once(web, "listening");
-    return new Server(web, { adapter: await newAdapter() }).on("connection", (socket) => socket.join("order")).server;
+    return new Server(web, { ...options, adapter: await newAdapter() }).on("connection", (socket) => socket.join("order")).server;
   };
   const [near, far] = [await newServer(), await newServer()];
   const browser = openBrowser(`http://127.0.0.1:${near.httpServer.address().port}`).on("where", (round, answer) => answer(`street ${round}`));
@@ -67,4 +67,18 @@ export const queues = {
   "socket.io": (url) => socketIO(async () => createAdapter(await connect(url), await connect(url))),
   "socket.io sharded": (url) => socketIO(async () => createShardedAdapter(await connect(url), await connect(url))),
   "socket.io streams": (url) => socketIO(async () => createStreamsAdapter(await connect(url))),
+  // Each round a browser drops, and its server saves its session.
+  async "socket.io with recovery"(url) {
+    const web = createServer().listen(0, "127.0.0.1");
+    await once(web, "listening");
+    const server = new Server(web, { adapter: createStreamsAdapter(await connect(url)), connectionStateRecovery: {} });
+    const browser = openBrowser(`http://127.0.0.1:${web.address().port}`, { transports: ["websocket"], reconnectionDelay: 200 });
+    await once(browser, "connect");
+    return async (round) => {
+      server.emit("menu", round);
+      assert.equal((await once(browser, "menu"))[0], round);
+      browser.io.engine.close();
+      await once(browser, "connect");
+    };
+  },
 };

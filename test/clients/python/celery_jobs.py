@@ -38,5 +38,5 @@ def play(n):
 if __name__ == "__main__":
     url = f"redis://{sys.argv[1]}"
     os.environ.update(CELERY_BROKER_URL=url, CELERY_RESULT_BACKEND=f"{url}/1")
-    with worker("celery", "--quiet", "--app=celery_jobs", "worker", "--concurrency=2"):
+    with worker("celery", "--quiet", "--app=celery_jobs", "worker", "--concurrency=2", "--task-events"):
         rounds(play)

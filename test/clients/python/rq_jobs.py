@@ -29,7 +29,7 @@ def main(url):
         second = queue.enqueue("rq_jobs.charge", depends_on=first)
         expect([job.latest_result(timeout=PATIENCE).return_value for job in (first, second)], [2 * n - 1, 2 * n])
 
-    with worker(sys.executable, "-m", "rq.cli", "worker", "--quiet", "--url", url, "urgent", "default"):
+    with worker(sys.executable, "-m", "rq.cli", "worker", "--quiet", "--with-scheduler", "--url", url, "urgent", "default"):
         rounds(play)
         endless = queue.enqueue(time.sleep, PATIENCE)
         await_status(endless, "started")

@@ -1,4 +1,4 @@
-"""Sidekiq, with its connections named patient, moves 3,000 scheduled jobs to their queue. Three nodes of nine pause for 3.5 s, three times. No connection breaks.
+"""Sidekiq, at its defaults, moves 3,000 scheduled jobs to their queue. Three nodes of nine pause for 3.5 s, three times. No connection breaks.
 
 Right: every job runs, or is still in a key. Wrong: some are gone. The scheduler took them, and its push got a retryable error.
 CONTROL=1 leaves the pauses out, and CONTROL=valkey pauses a Valkey. It needs a `ruby` with Sidekiq, such as test/clients/ruby/ruby."""
@@ -12,7 +12,6 @@ import time
 import lib
 
 JOBS = """require "sidekiq"
-Sidekiq.configure_server { |config| config.redis = { id: "patient" } }
 class Charge
   include Sidekiq::Worker
   def perform(n); end

@@ -1,4 +1,4 @@
-"""Workers of Celery, RQ and BullMQ at their defaults, and of Sidekiq with its connections named patient, work through a backlog. The cluster stalls for 10 s.
+"""Workers of Celery, RQ, BullMQ and Sidekiq, at their defaults, work through a backlog. The cluster stalls for 10 s.
 Once they are idle, their gateway is stopped for good, and another takes its address. Then more jobs come.
 
 Right: every worker runs the later jobs, and none of the backlog is lost. BullMQ may keep one as active, until its check for stalled jobs.
@@ -24,7 +24,6 @@ else new Worker("orders", async (job) => {
 }, { connection }).on("active", () => require("fs").appendFileSync("BullMQ", ""));
 """
 SIDEKIQ = """require "sidekiq"
-Sidekiq.configure_server { |config| config.redis = { id: "patient" } }
 class Cook
   include Sidekiq::Worker
   def perform(n)
