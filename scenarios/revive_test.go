@@ -76,7 +76,9 @@ func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived
 	}
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
-		n, err := node.New(node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20)}, node.Env{
+		// From 0.10 on an unpacked directory is known to be a copy, so it needs what the manual asks of a cluster of those.
+		options := node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20), TrustCopy: contents.Seal != 0}
+		n, err := node.New(options, node.Env{
 			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler), Kernel: cluster.Kernel{Synchronized: true},
 		}, contents, now())

@@ -76,6 +76,11 @@ func (c *sampleCluster) end(signal syscall.Signal) {
 }
 
 func (c *sampleCluster) archive(path string) {
+	// A zip file takes no link. The disks are copies once they are unpacked, with or without it.
+	links, _ := filepath.Glob(filepath.Join(c.disks, "*", "replicas", "SEAL.link"))
+	for _, link := range links {
+		c.must(os.Remove(link))
+	}
 	var archive bytes.Buffer
 	w := zip.NewWriter(&archive)
 	c.must(errors.Join(w.AddFS(os.DirFS(c.disks)), w.Close()))
