@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
-	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
 type backupCommand struct {
@@ -49,11 +48,7 @@ func (c *backupCommand) backUp(ctx context.Context, storage backup.Storage) erro
 					return err
 				}
 			}
-			var err error
-			o.Segment, err = c.lastSegment(ctx, storage, o)
-			if err != nil {
-				return err
-			}
+			o.AsBase = c.Follow
 			manifest, err := backup.Write(ctx, source, storage, c.Resume, o)
 			if err == nil {
 				fmt.Printf("Backed up to %s: %s.\n", manifest.Place, describeBackup(manifest))
@@ -61,22 +56,4 @@ func (c *backupCommand) backUp(ctx context.Context, storage backup.Storage) erro
 			return err
 		})
 	})
-}
-
-// lastSegment returns that of the place's feed, or zero. A backup that begins now has all the changes up to there.
-func (c *backupCommand) lastSegment(ctx context.Context, storage backup.Storage, o backup.Options) (number uint64, err error) {
-	if !c.Follow {
-		return 0, nil
-	}
-	err = backup.Patiently(ctx, o, func() error {
-		last, err := feed.Last(ctx, storage)
-		if err == nil && last.End {
-			return backup.ErrNotNow
-		}
-		if err == nil {
-			number = last.Number
-		}
-		return err
-	})
-	return number, err
 }

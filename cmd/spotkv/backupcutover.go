@@ -38,11 +38,15 @@ func (f *following) checkReady(ctx context.Context, last *feed.Header, o backup.
 	if err := ship.CheckFeeds(ctx, f.shipper.Cluster, f.storage); err != nil {
 		return err
 	}
+	lag, err := ship.Lag(ctx, f.shipper.Cluster, last)
+	if err != nil {
+		return err
+	}
 	base, _, err := backup.NewestBase(ctx, f.storage, o)
 	switch {
 	case err != nil:
 		return err
-	case lagOf(last.Through) > mostCutOverLag:
+	case lag > mostCutOverLag:
 		return fmt.Errorf("the feed reaches only %s: let `spotkv backup --follow` catch up first", feed.Date(last.Through))
 	case base == nil || base.Segment < last.GapIn:
 		return errors.New("the feed has no whole base since it began, or since its last gap: wait until `spotkv backup --follow` has taken one")

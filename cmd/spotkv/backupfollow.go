@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
@@ -31,6 +30,8 @@ type following struct {
 	shipper *ship.Shipper
 	// base is the newest whole one, or nil.
 	base atomic.Pointer[backup.Manifest]
+	// lastStored is the number of the last segment that this process has written.
+	lastStored atomic.Uint64
 	// stored is signalled after each segment, and gapped after one that needs a base.
 	stored, gapped chan struct{}
 }
@@ -83,7 +84,9 @@ func signalOnce(c chan struct{}) {
 
 func (f *following) noteStored(h *feed.Header) {
 	signalOnce(f.stored)
-	if f.needsBase(h) {
+	// After a break the place may have gone back to before the base that is known.
+	unbroken := f.lastStored.Swap(h.Number)+1 == h.Number
+	if !unbroken || len(h.Gaps) > 0 || f.needsBase(h) {
 		signalOnce(f.gapped)
 	}
 }
@@ -105,6 +108,7 @@ func (f *following) takeBases(ctx context.Context, schedule backup.Schedule) {
 		}
 		f.base.Store(base)
 		if _, err := covered(ctx); err != nil || base == nil {
+			f.shipper.Healed(0)
 			return time.Time{}, err
 		}
 		f.shipper.Healed(base.Segment)
@@ -134,9 +138,12 @@ func (f *following) leaveNotes(ctx context.Context) {
 		if state.Last.End {
 			return
 		}
-		note := admin.Feed{Place: f.storage.String(), Through: state.Last.Through, Backlog: state.Backlog, Unhealed: f.needsBase(&state.Last)}
+		note := ship.Note{
+			Feed:  admin.Feed{Place: f.storage.String(), Through: state.Last.Through, Backlog: state.Backlog, Unhealed: f.needsBase(&state.Last)},
+			Leads: state.Last.Leads,
+		}
 		if base := f.base.Load(); base != nil {
-			note.Base = cluster.Millis(base.Started.UnixMilli())
+			note.Base = base.Tied().Started
 		}
 		if state.Last.GapIn > 1 {
 			note.GapIn = state.Last.GapIn

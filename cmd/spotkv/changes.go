@@ -47,18 +47,15 @@ func (c *changesCommand) reader(ctx context.Context) (r *changes.Reader, err err
 		Deliver: changes.ToWriter(os.Stdout), Gather: given(c.Batch, 0), Patience: c.Patience,
 		Tell: func(sentence string) { fmt.Fprintln(os.Stderr, sentence) },
 	}
-	now := time.Now()
-	r.Since, err = changes.ParseSince(c.Since, now)
+	r.Since, err = changes.ParseSince(c.Since)
 	if err != nil {
 		return nil, fmt.Errorf("--since: %w", err)
 	}
-	if c.Until != "" {
-		r.Until, err = changes.ParseTime(c.Until, now)
-	}
+	r.Until, err = changes.ParseUntil(c.Until)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("--until: %w", err)
-	case c.Until != "" && r.Until.Before(r.Since.Time):
+	case !r.Until.Time.IsZero() && r.Until.Time.Before(r.Since.Time):
 		return nil, errors.New("--until is before --since")
 	case r.Gather < 0 || c.Patience < 0:
 		return nil, errors.New("--batch and --patience must not be negative")

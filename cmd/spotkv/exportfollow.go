@@ -201,7 +201,7 @@ func (c *exportCommand) cutOverToServer(ctx context.Context, out *follow.Outflow
 // checkNear keeps the writes from stopping while the server is far behind the feed.
 func checkNear(ctx context.Context, out *follow.Outflow) error {
 	last, err := feed.Last(ctx, out.From)
-	if err == nil && !last.End && last.Through.Sub(out.Through()) > mostCutOverLag {
+	if err == nil && !last.End && out.Lag(last) > mostCutOverLag {
 		err = errors.New("the server is far behind: let `spotkv export --follow` catch up first")
 	}
 	return err

@@ -140,7 +140,7 @@ func describeRegion(s follow.RegionStatus) string {
 	case s.AtGap:
 		return fmt.Sprintf("at a gap, with every write up to %s", feed.Date(s.Through))
 	}
-	return fmt.Sprintf("following: lag %.1f s", lagOf(s.Through).Seconds())
+	return fmt.Sprintf("following: lag %.1f s", s.Lag.Seconds())
 }
 
 func lagOf(through cluster.Millis) time.Duration {

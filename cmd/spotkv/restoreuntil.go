@@ -13,31 +13,33 @@ import (
 	"github.com/spotkv/spotkv/internal/ops/feed/changes"
 )
 
-// parseUntil returns the zero time for the latest.
-func (c *restoreCommand) parseUntil() (at time.Time, err error) {
+// findMoment returns the one that --until names.
+func (c *restoreCommand) findMoment(ctx context.Context, place backup.Storage, o backup.Options) (*backup.Moment, error) {
+	if *c.Until == "latest" {
+		return backup.LatestMoment(ctx, place, o)
+	}
+	until, err := changes.ParseUntil(*c.Until)
 	switch {
-	case c.Partial:
-		return at, errors.New("--partial does not go with --until")
-	case *c.Until == "latest" || *c.Until == "now":
-		return at, nil
+	case err != nil:
+		return nil, fmt.Errorf("--until: %w", err)
+	case until == changes.When{}:
+		return nil, errors.New("--until is empty: name a time, now or latest")
+	case !until.Now:
+		return backup.FindMoment(ctx, place, until.Time, o)
 	}
-	at, err = changes.ParseTime(*c.Until, time.Now())
-	if err == nil && at.IsZero() {
-		err = errors.New("no feed is that old")
+	if _, err := backup.AwaitNow(ctx, place, o); err != nil {
+		return nil, fmt.Errorf("%w\nTo restore as far as the feed goes, pass --until latest", err)
 	}
-	if err != nil {
-		return at, fmt.Errorf("--until: %w", err)
-	}
-	return at, nil
+	return backup.LatestMoment(ctx, place, o)
 }
 
 // restoreUntil makes a backup of a moment in a temporary directory, and restores that.
 func (c *restoreCommand) restoreUntil(ctx context.Context, place backup.Storage, o backup.Options) error {
-	at, err := c.parseUntil()
-	if err != nil {
-		return err
+	if c.Partial {
+		return errors.New("--partial does not go with --until")
 	}
-	moment, err := backup.FindMoment(ctx, place, at, o)
+	started := time.Now()
+	moment, err := c.findMoment(ctx, place, o)
 	if err != nil {
 		return err
 	}
@@ -48,7 +50,7 @@ func (c *restoreCommand) restoreUntil(ctx context.Context, place backup.Storage,
 	}
 	defer os.RemoveAll(dir)
 	if c.Undo {
-		return c.undo(ctx, moment, backup.Dir(dir), o)
+		return c.undo(ctx, place, moment, started, backup.Dir(dir), o)
 	}
 	manifest, requests, err := moment.Write(ctx, backup.Dir(dir), o)
 	if err != nil {

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -28,9 +31,31 @@ func (c *restoreCommand) checkUndo() error {
 	return c.loadFlags.check()
 }
 
-// undo takes the keys that have changed since a moment back to it, by way of an empty temporary directory.
-func (c *restoreCommand) undo(ctx context.Context, moment *backup.Moment, scratch backup.Dir, o backup.Options) error {
-	undo, err := moment.PlanUndo(ctx, scratch, o)
+// dateOf returns the cluster's time when the command started. This machine's clock only tells how long ago that was.
+// A dry run may have no cluster to ask, and then goes by a moment a little later.
+func (c *restoreCommand) dateOf(ctx context.Context, started time.Time, place backup.Storage, moment *backup.Moment, o backup.Options) (clock.Time, error) {
+	if len(c.Seed) == 0 {
+		return backup.AwaitNow(ctx, place, o)
+	}
+	session, err := dialCluster(ctx, c.Seed, c.SecretFile)
+	if err != nil {
+		return clock.Time{}, err
+	}
+	defer session.Close()
+	if err := moment.CheckCluster(session.Spec().ID); err != nil {
+		return clock.Time{}, err
+	}
+	now, err := backup.ReadClock(ctx, session, o)
+	return now.Add(cluster.Millis(0).Add(-time.Since(started))), err
+}
+
+// undo takes the keys that have changed between a moment and the command's start back to that moment, by way of an empty temporary directory.
+func (c *restoreCommand) undo(ctx context.Context, place backup.Storage, moment *backup.Moment, started time.Time, scratch backup.Dir, o backup.Options) error {
+	began, err := c.dateOf(ctx, started, place, moment, o)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was changed", err)
+	}
+	undo, err := moment.PlanUndo(ctx, scratch, began, o)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was changed", err)
 	}

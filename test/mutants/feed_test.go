@@ -66,7 +66,7 @@ func TestFeedMutants(t *testing.T) {
 		"a new shipper repeats the parts that were ahead": {ordered("FAIL"),
 			edit{"ops/feed/order/order.go", "if slices.Contains(sh.ahead, it.Number) {", "if false {"}},
 		"shards are told of a segment before it is stored": {ordered("a gap without a cause"),
-			edit{"ops/feed/order/order.go", "Shipped: sh.shipped}", "Shipped: sh.cut}"}},
+			edit{"ops/feed/order/order.go", "Shipped: sh.shipped,", "Shipped: sh.cut,"}},
 		"a leap is no gap": {ordered("silent"),
 			edit{"ops/feed/order/order.go", "(sh.fetched != 0 || !p.Newborn)", "false"}},
 		"a field's expiry is not told": {rebuilt("differs"),

@@ -13,7 +13,7 @@ func TestRegionMutants(t *testing.T) {
 		caughtBy catcher
 		edit     edit
 	}{
-		"a change that the base has applies again": {once("region_test.go"), edit{"ops/follow/place.go", "base != nil && base.Has(", "false && base.Has("}},
+		"a change that the base has applies again": {once("region_test.go"), edit{"ops/backup/feedreading.go", "s.base != nil && s.base.Has(", "false && s.base.Has("}},
 		"the follower passes a gap":                {once("region_test.go"), edit{apply, "if len(round.Gaps) > 0 {", "if false {"}},
 		"a new base leaves old tokens":             {once("differs"), edit{apply, "DB: ingest.Everything, Slots: new(ingest.SlotSet)", "DB: command.Databases, Slots: slotSet(allSlots)"}},
 		"a recovered shard goes on from the plan": {catcher{"ops/backup", "^TestASecondRegionIsRefilledAfterItsOwnRecovery$", "differs"},

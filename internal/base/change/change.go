@@ -20,6 +20,9 @@ type Change struct {
 	Index uint64
 	// Date is when its leader evaluated it.
 	Date cluster.Millis
+	// Lead is how far Date and the records' dates are ahead of the shard's running time. HasLead is false below cluster format 9.
+	Lead    cluster.Millis
+	HasLead bool
 	// Part is nil unless the request was a transaction across shards.
 	Part *Part
 	// Records are from AppendRecord. A part of a transaction that only read has none.
@@ -37,6 +40,21 @@ type Part struct {
 	Others []cluster.ShardID
 }
 
+// Mark tells a change from any other that a shard may give the same Number after it has gone back to an earlier state.
+type Mark struct {
+	_           struct{} `cbor:",toarray"`
+	Number, Sum uint64
+}
+
+// Mark returns the change's.
+func (c *Change) Mark() Mark { return Mark{Number: c.Number, Sum: c.Index<<42 ^ uint64(c.Date)} }
+
+// These flags say what a change's header has beside its numbers.
+const (
+	withPart = 1 << iota
+	withLead
+)
+
 // Append encodes the change.
 func (c *Change) Append(dst []byte) []byte {
 	return append(c.AppendHeader(dst, len(c.Records)), c.Records...)
@@ -44,7 +62,11 @@ func (c *Change) Append(dst []byte) []byte {
 
 // AppendHeader encodes all of a change but its records, which have some length and must follow.
 func (c *Change) AppendHeader(dst []byte, recordsLen int) []byte {
-	dst = codec.AppendUints(dst, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), codec.Flag(c.Part != nil))
+	flags := withPart*codec.Flag(c.Part != nil) | withLead*codec.Flag(c.HasLead)
+	dst = codec.AppendUints(dst, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), flags)
+	if c.HasLead {
+		dst = codec.AppendUints(dst, codec.Signed(int64(c.Lead)))
+	}
 	if p := c.Part; p != nil {
 		dst = codec.AppendUints(dst, p.ID.Session, p.ID.Number, uint64(p.Home), p.LockedAt, uint64(len(p.Others)))
 		for _, shard := range p.Others {
@@ -54,10 +76,28 @@ func (c *Change) AppendHeader(dst []byte, recordsLen int) []byte {
 	return codec.AppendUints(dst, uint64(recordsLen))
 }
 
+// MarkOf returns the Mark of an encoded change, of which it needs only the header.
+func MarkOf(encoded []byte) Mark {
+	r := codec.NewReader(encoded)
+	c := readNumbers(&r)
+	return c.Mark()
+}
+
+func readNumbers(r *codec.Reader) Change {
+	return Change{Shard: cluster.ShardID(r.Uint()), Number: r.Uint(), Index: r.Uint(), Date: cluster.Millis(r.Uint())}
+}
+
 // Read takes a change off a reader. Its records are part of the reader's buffer.
 func Read(r *codec.Reader) Change {
-	c := Change{Shard: cluster.ShardID(r.Uint()), Number: r.Uint(), Index: r.Uint(), Date: cluster.Millis(r.Uint())}
-	if r.Bool() {
+	c := readNumbers(r)
+	flags := r.Uint()
+	if flags > withPart|withLead {
+		r.Fail()
+	}
+	if flags&withLead != 0 {
+		c.Lead, c.HasLead = cluster.Millis(r.Int()), true
+	}
+	if flags&withPart != 0 {
 		c.Part = &Part{ID: readTxnID(r), Home: cluster.ShardID(r.Uint()), LockedAt: r.Uint()}
 		for range r.Count(1) {
 			c.Part.Others = append(c.Part.Others, cluster.ShardID(r.Uint()))

@@ -7,7 +7,8 @@ import (
 )
 
 // fetchTag starts a Fetch and its Page. Commands and the steps of transactions start with other bytes.
-const fetchTag = 0x10
+// rewoundTag starts a Page that is Rewound, which only a fetch with a Mark can get.
+const fetchTag, rewoundTag = 0x10, 0x11
 
 // FeedID tells one place's feed from another's. A cluster ships to one at a time. Zero is none.
 type FeedID uint64
@@ -18,6 +19,8 @@ type Fetch struct {
 	Shard cluster.ShardID
 	// After is the Number of the last change that the shipper has. Shipped is the last that the shard need not keep.
 	After, Shipped uint64
+	// Seen, unless it is zero, is the latest change that the shipper has had from the shard. Release 0.10 ignores it.
+	Seen Mark
 }
 
 // IsFetch reports whether a request's body is a Fetch.
@@ -25,13 +28,16 @@ func IsFetch(body []byte) bool { return len(body) > 0 && body[0] == fetchTag }
 
 // Encode returns the body.
 func (f Fetch) Encode() []byte {
-	return codec.AppendUints(make([]byte, 0, 40), fetchTag, uint64(f.Feed), uint64(f.Shard), f.After, f.Shipped)
+	return codec.AppendUints(make([]byte, 0, 64), fetchTag, uint64(f.Feed), uint64(f.Shard), f.After, f.Shipped, f.Seen.Number, f.Seen.Sum)
 }
 
 // DecodeFetch reads a body. A malformed one asks for no feed.
 func DecodeFetch(body []byte) Fetch {
 	r := codec.NewReader(body[1:])
 	f := Fetch{Feed: FeedID(r.Uint()), Shard: cluster.ShardID(r.Uint()), After: r.Uint(), Shipped: r.Uint()}
+	if r.More() {
+		f.Seen = Mark{Number: r.Uint(), Sum: r.Uint()}
+	}
 	if r.Err() != nil {
 		return Fetch{}
 	}
@@ -46,6 +52,9 @@ type Page struct {
 	Depth cluster.Depth
 	// From is the Number before the first change here. If it is not the fetch's After, changes are missing.
 	From uint64
+	// Rewound means that the shard has gone back to before the change that the shipper has Seen, as when it starts from a snapshot.
+	// The page then begins with the oldest change that the shard has.
+	Rewound bool
 	// Newborn means that the shard had no change before those here, and that a split made it while the feed was on.
 	Newborn bool
 	// BornAfter is the Number of its parent's last change before that split, or zero.
@@ -61,7 +70,11 @@ type Page struct {
 
 // AppendHeader encodes all of a page but its changes, which follow one after another.
 func (p *Page) AppendHeader(dst []byte) []byte {
-	dst = codec.AppendUints(dst, fetchTag, uint64(p.Feed), uint64(p.Shard), uint64(p.Depth), p.From, codec.Flag(p.Newborn), p.BornAfter)
+	tag := uint64(fetchTag)
+	if p.Rewound {
+		tag = rewoundTag
+	}
+	dst = codec.AppendUints(dst, tag, uint64(p.Feed), uint64(p.Shard), uint64(p.Depth), p.From, codec.Flag(p.Newborn), p.BornAfter)
 	dst = codec.AppendUints(dst, codec.Flag(p.More), uint64(p.Backlog), uint64(len(p.Prepared)))
 	for _, id := range p.Prepared {
 		dst = codec.AppendUints(dst, id.Session, id.Number)
@@ -72,12 +85,13 @@ func (p *Page) AppendHeader(dst []byte) []byte {
 // DecodePage reads a reply. The changes' records are parts of it.
 func DecodePage(body []byte) (Page, error) {
 	r := codec.NewReader(body)
-	if r.Uint() != fetchTag {
+	tag := r.Uint()
+	if tag != fetchTag && tag != rewoundTag {
 		r.Fail()
 	}
 	p := Page{
 		Feed: FeedID(r.Uint()), Shard: cluster.ShardID(r.Uint()), Depth: cluster.Depth(r.Uint()), From: r.Uint(),
-		Newborn: r.Bool(), BornAfter: r.Uint(), More: r.Bool(), Backlog: int64(r.Uint()),
+		Newborn: r.Bool(), BornAfter: r.Uint(), More: r.Bool(), Backlog: int64(r.Uint()), Rewound: tag == rewoundTag,
 	}
 	for range r.Count(2) {
 		p.Prepared = append(p.Prepared, readTxnID(&r))

@@ -10,6 +10,7 @@ import (
 	fed "github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
 	"github.com/spotkv/spotkv/internal/ops/feed/order"
@@ -43,6 +44,7 @@ type shipper struct {
 	sequencer *order.Sequencer
 	chain     *feed.Chain
 	writing   bool
+	rounds    uint32
 
 	reader feedReader
 }
@@ -93,16 +95,32 @@ func (w *world) shipRound(p *process) {
 		w.bootShipper()
 		return
 	}
+	w.readClocks(p)
 	s.sequencer.Poll()
 	w.sendAsks(p)
 	w.after(w.between(0, s.interval), func() { w.cutSegment(p) })
 	w.after(s.interval, func() { w.shipRound(p) })
 }
 
+func (w *world) readClocks(p *process) {
+	s := w.shipper
+	s.rounds++
+	p.post(func() {
+		asked := p.clocks().Mono
+		for cell := range cluster.CellID(w.spec.Cells) {
+			s.router.Submit(clock.Ask(w.spec, s.router.Format(), cell, s.rounds, func(reading clock.Reading, err error) {
+				if p.alive() && err == nil {
+					s.sequencer.SetClock(cell, reading, asked)
+				}
+			}))
+		}
+	})
+}
+
 func (w *world) sendAsks(p *process) {
 	s := w.shipper
 	p.post(func() {
-		for _, ask := range s.sequencer.Asks(p.clocks().Wall) {
+		for _, ask := range s.sequencer.Asks(p.clocks().Mono) {
 			s.router.Submit(router.Call{To: cluster.Point(ask.Hash), AtLeader: true, Operator: true, Body: ask.Encode(), Done: func(r router.Result) {
 				if p.alive() && !s.stopped {
 					w.takePage(p, &ask, r)
@@ -116,13 +134,13 @@ func (w *world) sendAsks(p *process) {
 func (w *world) takePage(p *process, ask *order.Ask, r router.Result) {
 	s := w.shipper
 	if r.Err != nil {
-		s.sequencer.Failed(ask, p.clocks().Wall)
+		s.sequencer.Failed(ask, p.clocks().Mono)
 		return
 	}
 	page, err := fed.DecodePage(slices.Clone(r.Body))
 	if err == nil {
 		w.tracef(&s.host, ask.Shard, "has %d changes after %d; shard %d, more %t", len(page.Changes), page.From, page.Shard, page.More)
-		err = s.sequencer.Take(ask, &page, p.clocks().Wall)
+		err = s.sequencer.Take(ask, &page, p.clocks().Mono)
 	}
 	if errors.Is(err, order.ErrOff) {
 		w.switchFeed(ask.Hash, feedID, func(error) {})
@@ -155,7 +173,7 @@ func (w *world) cutSegment(p *process) {
 	if !p.alive() || s.writing || (s.chain.Next() > 1 && !s.sequencer.HasNews()) {
 		return
 	}
-	segment := s.sequencer.Cut(p.clocks().Wall)
+	segment := s.sequencer.Cut(p.clocks().Mono)
 	if segment == nil {
 		return
 	}

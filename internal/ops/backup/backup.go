@@ -30,6 +30,9 @@ type copier interface {
 // copy only some shards fails with ErrPartial. With resume, the shards that the last
 // unfinished backup in that place had copied are kept.
 func Write(ctx context.Context, from Source, to Storage, resume bool, o Options) (*Manifest, error) {
+	if err := o.beginTie(ctx, from.Cluster, to); err != nil {
+		return nil, err
+	}
 	to, bases, err := o.findPlace(ctx, to, from.Cluster.Spec(), resume)
 	if err != nil {
 		return nil, err
@@ -49,7 +52,7 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 			m = newManifest(m.Cluster)
 			m.Cut, m.Started = r.cut, r.began
 		}
-		m.Place, m.bases, m.Segment = to.String(), bases, o.Segment
+		m.Place, m.bases = to.String(), bases
 		return m.fill(ctx, r, to, o.withFleet(ctx, r.machines, to, reachOrder{Name: trialName, Write: true}))
 	})
 	switch {
@@ -185,6 +188,9 @@ func (m *Manifest) finish(ctx context.Context, to Storage, failure error, o *Opt
 		return err
 	}
 	if m.Finished = time.Now().UTC(); failure == nil && m.emptied() == nil {
+		if err := o.finishTie(ctx, m); err != nil {
+			return err
+		}
 		m.Cut = nil
 		if err := m.publish(ctx, to, o); err != nil {
 			return err

@@ -7,11 +7,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -34,7 +32,7 @@ func CheckSeries(ctx context.Context, place Storage, of cluster.ID, o Options) e
 	return err
 }
 
-// NewestBase returns a series' last whole backup that began after a segment of its feed, with its folder. It returns no manifest if there is none.
+// NewestBase returns a series' last whole backup that began after a segment which its feed still has, with its folder. It returns no manifest if there is none.
 func NewestBase(ctx context.Context, place Storage, o Options) (*Manifest, Storage, error) {
 	return o.newestBase(ctx, place, func(*Manifest) bool { return true })
 }
@@ -54,8 +52,15 @@ func (o *Options) newestBase(ctx context.Context, place Storage, fits func(*Mani
 		}
 		f := s.folder(whole[most-1])
 		m, err := s.soundManifest(ctx, f)
-		if err != nil || (m != nil && m.Segment != 0 && fits(m)) {
-			return m, f.Storage, err
+		if err != nil {
+			return nil, nil, err
+		}
+		isBase, err := o.isBaseIn(ctx, place, m)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isBase && fits(m) {
+			return m, f.Storage, nil
 		}
 	}
 }
@@ -92,12 +97,6 @@ func ForgetCopy(ctx context.Context, dir Dir) error { return dir.Delete(ctx, man
 
 // FolderName returns the name by which Storage.Folder finds one of a series' backups again.
 func FolderName(folder Storage) string { return path.Base(filepath.ToSlash(folder.String())) }
-
-// MayOverlapAfter reports whether a base may have changes that come after some segment.
-// A transaction that the base has may take a while to commit in every shard.
-func (m *Manifest) MayOverlapAfter(h *feed.Header) bool {
-	return int64(h.Through) <= m.Finished.Add(time.Hour).UnixMilli()
-}
 
 // Has reports whether a whole backup has what a change did to the keys of a hash.
 func (m *Manifest) Has(c *change.Change, hash uint64) bool {

@@ -9,14 +9,14 @@ import (
 )
 
 // AddBase is for the tests of what reads a feed. The base began after a segment, and has the changes up to an index.
-func AddBase(t testing.TB, place Storage, spec cluster.Spec, segment, index uint64, entries []command.Entry) {
+func AddBase(t testing.TB, place Storage, spec cluster.Spec, segment, index uint64, tie *Tie, entries []command.Entry) {
 	to, _, err := seriesOptions.findPlace(t.Context(), place, spec, false)
 	if err != nil {
 		t.Fatal(err)
 	}
 	spec.Shards = sampleSpec.Shards
 	m := newManifest(spec)
-	m.Segment = segment
+	m.Segment, m.Tie = segment, tie
 	err = m.fill(t.Context(), copyFunc(func(ctx context.Context, shard cluster.ShardID, w encoder) (Copied, error) {
 		copied, err := copyOf(entries)(ctx, shard, w)
 		copied.Index = index

@@ -54,11 +54,13 @@ type Options struct {
 	Afresh bool
 	// Incremental makes a backup the next of a series, which sends only what the last one lacks.
 	Incremental bool
-	// Segment is for the manifest of a backup that is not resumed.
-	Segment uint64
+	// AsBase ties a backup to the feed of changes in its place. It does not go with resuming.
+	AsBase bool
 	// Fleet may be nil.
 	Fleet *Fleet
 
+	// tying is set while a base is written.
+	tying *tying
 	// erase has a restore delete a key whose entry has expired.
 	erase bool
 	// crew is set while the nodes do the work.
@@ -276,4 +278,13 @@ func ask(ctx context.Context, c Cluster, to cluster.HashRange, write bool, args 
 		return resp.Value{}, result.Err
 	}
 	return command.Reply(result.Body)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
 }

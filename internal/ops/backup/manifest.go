@@ -56,6 +56,8 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	// Segment, unless it is zero, is the last that the place's feed of changes had before the backup began.
 	Segment uint64 `json:"segment,omitempty"`
+	// Tie goes with Segment, unless release 0.10 has written the manifest.
+	Tie *Tie `json:"tie,omitempty"`
 	// Shards are in the order of their ids, so the roots come first. They tile the hashes.
 	Shards []ShardFile `json:"shards"`
 	// Cut is nil once the backup is whole.

@@ -19,6 +19,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
 	"github.com/spotkv/spotkv/internal/ops/follow"
@@ -45,6 +46,8 @@ type origin struct {
 	chain  *feed.Chain
 	steps  []feed.Step
 	index  uint64
+	// serial is that of its last segment. Its shard's Lead stands for a step of its wall clocks.
+	serial, gapIn uint64
 }
 
 var originSpec = cluster.Spec{ID: 7, Shards: 4, Cells: 1}
@@ -55,7 +58,7 @@ func newOrigin(t testing.TB, seed uint64) *origin {
 	o := &origin{TB: t, place: backup.Dir(t.TempDir()), shard: commandtest.NewShard(cluster.AllHashes), random: rand.New(rand.NewPCG(seed, 0))}
 	o.shard.Fed = func(records []byte) {
 		o.index++
-		o.steps = append(o.steps, feed.Step{{Index: o.index, Records: records}})
+		o.steps = append(o.steps, feed.Step{{Index: o.index, Date: originTime + o.shard.Lead, Lead: o.shard.Lead, HasLead: true, Records: records}})
 	}
 	_, err := feed.Claim(t.Context(), o.place, originSpec.ID)
 	check(t, err)
@@ -89,9 +92,20 @@ func (o *origin) work(requests int) {
 }
 
 func (o *origin) ship(h feed.Header) {
-	h.Cluster, h.Through, h.CursorsIn = originSpec.ID, originTime+cluster.Millis(o.chain.Next()), o.chain.Next()
+	o.serial++
+	h.Cluster, h.CursorsIn, h.Serial, h.Leads = originSpec.ID, o.chain.Next(), o.serial, o.leads()
+	h.Through = originTime + cluster.Millis(o.serial) + o.shard.Lead
+	h.Latest = h.Through
+	if len(h.Gaps) > 0 {
+		o.gapIn = o.chain.Next()
+	}
+	h.GapIn = o.gapIn
 	check(o.TB, o.chain.Write(o.Context(), &feed.Segment{Header: h, Steps: o.steps}))
 	o.steps = nil
+}
+
+func (o *origin) leads() *clock.Leads {
+	return &clock.Leads{Shards: originSpec.Shards, Cells: []cluster.Millis{o.shard.Lead}}
 }
 
 // base takes one that has some of the next segment's changes.
@@ -100,10 +114,13 @@ func (o *origin) base() {
 	var entries []command.Entry
 	check(o.TB, command.ExportRows(&rows.Overlay{Top: o.shard.Rows, Base: rows.Empty{}}, o.shard.Span, func(e *command.Entry) error {
 		own, err := command.DecodeEntry(e.Append(nil))
+		own.Redate(o.shard.Lead)
 		entries = append(entries, own)
 		return err
 	}))
-	backup.AddBase(o.TB, o.place, originSpec, o.chain.Next()-1, o.index, entries)
+	now := originTime + o.shard.Lead
+	tie := &backup.Tie{Digest: o.chain.Digest(), Rank: o.serial, Started: now, Finished: now, Leads: o.leads()}
+	backup.AddBase(o.TB, o.place, originSpec, o.chain.Next()-1, o.index, tie, entries)
 }
 
 func (o *origin) run(segments int) {

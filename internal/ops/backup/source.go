@@ -16,6 +16,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/driver/snapshot"
 	"github.com/spotkv/spotkv/internal/ops/admin"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -44,6 +45,8 @@ type reader struct {
 	// mostlyLost has, by shard, when most of its voters first said errNotKept.
 	mostlyLost sync.Map
 	patience   time.Duration
+	// leads, unless they are nil, are those by which every copy has its dates.
+	leads *clock.Leads
 }
 
 func newReader(from Source, o *Options) (*reader, error) {
@@ -57,7 +60,7 @@ func newReader(from Source, o *Options) (*reader, error) {
 	}
 	none := func() int64 { return 0 }
 	copier := snapshot.New(snapshot.Options{LinkRate: scheduler.LinkRateFor(o.Rate), Received: none, Sent: none, Dial: nodes.network.DialBulk})
-	return &reader{machines: nodes, cutOff: from.CutOff, copier: copier, patience: o.Patience}, nil
+	return &reader{machines: nodes, cutOff: from.CutOff, copier: copier, patience: o.Patience, leads: o.tying.leads()}, nil
 }
 
 func (r *reader) close() {
@@ -158,16 +161,18 @@ func (r *reader) copyBy(ctx context.Context, shard cluster.ShardID, copyFrom fun
 // tryReplicas uses the first replica that will serve the shard, with its rows or without.
 func (r *reader) tryReplicas(ctx context.Context, shard cluster.ShardID, stateOnly bool, use func(*cluster.Machine, moment) error) error {
 	position, err := r.position(ctx, shard)
-	var lead resp.Value
-	if err == nil && !stateOnly {
-		lead, err = ask(ctx, r.cluster, r.start(shard), false, command.LeadArgs())
+	lead, fixed := r.leads.Of(shard)
+	if err == nil && !stateOnly && !fixed {
+		var present resp.Value
+		present, err = ask(ctx, r.cluster, r.start(shard), false, command.LeadArgs())
+		lead = cluster.Millis(present.Int)
 	}
 	if err != nil {
 		return err
 	}
 	at := moment{
 		Request: wire.SnapshotRequest{Cluster: r.cluster.Spec().ID, Shard: shard, MinIndex: position.least, Class: wire.Backup, Cut: r.cut.Number, StateOnly: stateOnly},
-		Spec:    r.cluster.Spec(), Lead: cluster.Millis(lead.Int), told: position.told,
+		Spec:    r.cluster.Spec(), Lead: lead, told: position.told,
 	}
 	at.Request.Reads = cluster.BuildFormats.Newest // also where a node makes the copy, since this program judges it
 	return r.tryVoters(ctx, at, use)

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -40,21 +40,22 @@ type Undo struct {
 // undoing is what has changed since a moment, among the keys that fit some options.
 type undoing struct {
 	*Options
-	// now is the date up to which it looks.
-	now     cluster.Millis
+	// began is the moment up to which it looks, and last a segment that reaches there.
+	began   clock.Time
+	last    uint64
 	changed map[recordKey]*Undone
 }
 
-// PlanUndo makes an Undo in an empty place, with every change of the matching keys that was acknowledged before the call.
-func (m *Moment) PlanUndo(ctx context.Context, to Storage, o Options) (*Undo, error) {
-	u := &undoing{Options: &o, now: cluster.Millis(time.Now().UnixMilli()), changed: map[recordKey]*Undone{}}
-	through, err := o.awaitFeed(ctx, m.place, time.UnixMilli(int64(u.now)))
-	if err == nil && through < u.now {
-		err = fmt.Errorf("the feed reaches only %s, so it is not known which keys have changed since. Is `spotkv backup --follow` running?", feed.Date(through))
+// PlanUndo makes an Undo in an empty place, of the matching keys that have changed between the moment and when the undo began.
+func (m *Moment) PlanUndo(ctx context.Context, to Storage, began clock.Time, o Options) (*Undo, error) {
+	last, reached, err := o.awaitFeed(ctx, m.place, func(h *feed.Header) bool { return h.Through >= began.By(h.Leads).Latest() })
+	if err == nil && !reached {
+		err = fmt.Errorf("it is not known which keys have changed: %s", whyBehind(last))
 	}
 	if err != nil {
 		return nil, err
 	}
+	u := &undoing{Options: &o, began: began.By(m.last.Leads), last: last.Number, changed: map[recordKey]*Undone{}}
 	records, _, err := m.cut(ctx, &o, u)
 	if err != nil {
 		return nil, err
@@ -80,12 +81,19 @@ func (m *Moment) PlanUndo(ctx context.Context, to Storage, o Options) (*Undo, er
 	return undo, err
 }
 
-// checkGaps takes a segment after the moment's base.
-func (u *undoing) checkGaps(segment *feed.Segment) error {
-	if len(segment.Gaps) > 0 {
-		return fmt.Errorf("%v.\nSo it is not known which keys have changed. --existing=overwrite in place of --undo restores all that match, and deletes none", segment.Gaps[0])
+// checkGaps takes those of a segment after the moment's base.
+func (u *undoing) checkGaps(gaps []feed.Gap) error {
+	for _, gap := range gaps {
+		if gap.Since < u.began.Latest() {
+			return fmt.Errorf("%v.\nSo it is not known which keys have changed. --existing=overwrite in place of --undo restores all that match, and deletes none", gap)
+		}
 	}
 	return nil
+}
+
+// precedes reports whether a request was made before the undo began.
+func (u *undoing) precedes(step feed.Step) bool {
+	return slices.ContainsFunc(step, func(c change.Change) bool { return c.Date <= u.began.Of(c.Shard).Date })
 }
 
 // note takes the records of one request after the moment. A key that has only expired needs no undoing.
@@ -126,17 +134,27 @@ func (u *undoing) export(replay *command.Replay, keys []recordKey, emit func(*co
 		if undone == nil || !e.IsKey() {
 			return nil
 		}
-		if end := e.End(); end == 0 || end > u.now {
+		if end := e.End(); end == 0 || end > u.began.Earliest() {
 			undone.Deleted = false
 		}
 		return emit(e)
 	})
 }
 
+// CheckCluster fails unless the moment is in a cluster's own feed.
+func (m *Moment) CheckCluster(id cluster.ID) error {
+	if id != m.Base.Cluster.ID {
+		return errOtherCluster
+	}
+	return nil
+}
+
+var errOtherCluster = errors.New("the feed is of another cluster, so it does not tell what has changed in this one")
+
 // Apply writes the keys into the cluster that the feed is of. It is safe to repeat.
 func (u *Undo) Apply(ctx context.Context, to Cluster, o Options) error {
 	if to.Spec().ID != u.manifest.Cluster.ID {
-		return errors.New("the feed is of another cluster, so it does not tell what has changed in this one")
+		return errOtherCluster
 	}
 	o.Afresh, o.erase, o.Fleet = true, true, nil
 	_, err := u.manifest.Restore(ctx, u.from, to, Overwrite, o)

@@ -7,19 +7,20 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
-// The feeds of these tests are dated in the future, so that they reach the time of the undo.
-const undoSecond, farSecond = 1000, 1_000_000
+// An undo goes back to undoSecond, and begins at beginsSecond.
+const undoSecond, beginsSecond, farSecond = 1000, 5000, 1_000_000
 
 func (h *history) planUndo(match ...string) (*Undo, error) {
 	o := Options{Parallel: 2, Match: match}
 	moment, err := FindMoment(h.Context(), h.place, h.time(undoSecond), o)
 	must(h.T, err)
-	return moment.PlanUndo(h.Context(), Dir(h.TempDir()), o)
+	return moment.PlanUndo(h.Context(), Dir(h.TempDir()), clock.At(h.date(beginsSecond), nil), o)
 }
 
 func TestAnUndoTouchesOnlyTheMatchingKeysThatHaveChanged(t *testing.T) {
@@ -35,7 +36,8 @@ func TestAnUndoTouchesOnlyTheMatchingKeysThatHaveChanged(t *testing.T) {
 	h.ship(farSecond, nil,
 		feed.Step{h.set(900, "ksame=1")}, feed.Step{h.set(900, "kspoilt=1")}, feed.Step{h.set(900, "kgone=1")}, early,
 		feed.Step{h.set(1100, "kspoilt=2")}, transaction(h.set(1200, "kspoilt=3"), h.set(1200, "a=3")), feed.Step{h.set(1300, "kgone=")},
-		feed.Step{h.set(1400, "knew=1")}, feed.Step{h.set(1400, "kbrief=2")}, record(change.Record{Kind: change.Expired, Key: []byte("ksame")}))
+		feed.Step{h.set(1400, "knew=1")}, feed.Step{h.set(1400, "kbrief=2")}, record(change.Record{Kind: change.Expired, Key: []byte("ksame")}),
+		feed.Step{h.set(beginsSecond+1, "klater=1")})
 	undo, err := h.planUndo("k*")
 	must(t, err)
 	var listed []string
@@ -52,7 +54,7 @@ func TestAnUndoTouchesOnlyTheMatchingKeysThatHaveChanged(t *testing.T) {
 		must(t, err)
 		return string(v.Text)
 	}
-	want := map[string]string{"ksame": "now", "a": "now", "kspoilt": "1", "kgone": "1", "knew": "", "kbrief": ""}
+	want := map[string]string{"ksame": "now", "a": "now", "kspoilt": "1", "kgone": "1", "knew": "", "kbrief": "", "klater": "now"}
 	for key := range want {
 		run("set", key, "now")
 	}

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -19,65 +19,115 @@ import (
 
 // Moment is a time that a place can give, with the base to begin from.
 type Moment struct {
+	// Time is by the cluster's clock as of the feed's last segment, and so are the dates of all that the moment has.
 	Time time.Time
 	Base *Manifest
 	// Folder is the base's, within the place.
 	Folder Storage
 	place  Storage
+	// last is the feed's last segment when the moment was found. whole means that it has every change up to there, whatever its date.
+	last  *feed.Header
+	whole bool
 }
 
+var errNoBaseYet = errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun")
+
 // FindMoment checks that a place's feed reaches a time, and finds the last base that was finished by then.
-// The zero time stands for the latest that the feed reaches.
 func FindMoment(ctx context.Context, place Storage, at time.Time, o Options) (*Moment, error) {
-	through, err := o.awaitFeed(ctx, place, at)
+	m := &Moment{Time: at.Truncate(time.Millisecond), place: place}
+	age := time.Since(at) // which decides only whether to wait
+	last, _, err := o.awaitFeed(ctx, place, func(h *feed.Header) bool { return h.Through >= m.date() || age < -longestLag || age > longestLag })
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", place, err)
 	}
-	if at.IsZero() {
-		at = time.UnixMilli(int64(through))
+	if m.date() > last.Through {
+		return nil, fmt.Errorf("the feed reaches only %s. Name that time or an earlier one, or pass --until latest", feed.Date(last.Through))
 	}
-	m := &Moment{Time: at.Truncate(time.Millisecond), place: place}
-	if m.date() > through {
-		return nil, fmt.Errorf("the feed reaches only %s. Name that time or an earlier one, or pass --until latest", feed.Date(through))
-	}
-	var earliest time.Time
+	m.last = last
+	var earliest cluster.Millis
 	m.Base, m.Folder, err = o.newestBase(ctx, place, func(base *Manifest) bool {
-		earliest = base.Finished
-		return !base.Finished.After(m.Time)
+		earliest = base.finishedBy(last.Leads)
+		return earliest <= m.date()
 	})
 	switch {
 	case err != nil || m.Base != nil:
 		return m, err
-	case earliest.IsZero():
-		return nil, errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun")
+	case earliest == 0:
+		return nil, errNoBaseYet
 	}
-	return nil, fmt.Errorf("no base is as old as that: the earliest time that can be restored is %s", feed.Date(cluster.Millis(earliest.UnixMilli()+1)))
+	return nil, fmt.Errorf("no base is as old as that: the earliest time that can be restored is %s", feed.Date(earliest))
+}
+
+// LatestMoment returns the one that has a place's newest base and all later changes. It compares no dates.
+func LatestMoment(ctx context.Context, place Storage, o Options) (*Moment, error) {
+	base, folder, err := o.newestBase(ctx, place, func(*Manifest) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	last, err := LastSegment(ctx, place, o)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", place, err)
+	case base == nil:
+		return nil, errNoBaseYet
+	case base.Segment > last.Number:
+		return nil, fmt.Errorf("%w: %s is missing, and later ones are there", ErrDamaged, feed.Name(last.Number+1))
+	}
+	through := max(last.Through, base.Bookmark(folder, last.Leads).Through)
+	return &Moment{Time: time.UnixMilli(int64(through)), Base: base, Folder: folder, place: place, last: last, whole: true}, nil
+}
+
+// AwaitNow returns once a place's feed has every write that was acknowledged before the call. The result is a moment after the call began.
+func AwaitNow(ctx context.Context, place Storage, o Options) (clock.Time, error) {
+	var now *Now
+	last, reached, err := o.awaitFeed(ctx, place, func(h *feed.Header) bool {
+		if now == nil {
+			now = NowAfter(h)
+		}
+		return now.ReachedBy(h)
+	})
+	switch {
+	case err != nil:
+		return clock.Time{}, fmt.Errorf("%s: %w", place, err)
+	case !reached:
+		return clock.Time{}, errors.New(whyBehind(last))
+	}
+	return clock.At(now.header.Latest, now.header.Leads), nil
+}
+
+func whyBehind(last *feed.Header) string {
+	if last.End {
+		return fmt.Sprintf("the feed has ended with a cut-over at %s, and does not show what has been written since", feed.Date(last.Through))
+	}
+	return fmt.Sprintf("the feed reaches only %s. Is `spotkv backup --follow` running?", feed.Date(last.Through))
 }
 
 // longestLag is how long after a time a feed may still be on its way there.
 const longestLag = 20 * time.Second
 
-// awaitFeed returns the date that a feed reaches. It first waits for a time that has only just passed.
-func (o *Options) awaitFeed(ctx context.Context, place Storage, at time.Time) (cluster.Millis, error) {
-	for {
-		var last *feed.Header
+// awaitFeed gives a feed's last segment and each later one to isEnough, until that agrees, the feed ends, or longestLag has passed.
+func (o *Options) awaitFeed(ctx context.Context, place Storage, isEnough func(*feed.Header) bool) (last *feed.Header, enough bool, err error) {
+	last, err = LastSegment(ctx, place, *o)
+	if err != nil {
+		return nil, false, err
+	}
+	chain, began := feed.At(place, last.Number+1), time.Now()
+	for enough = isEnough(last); !enough && !last.End && time.Since(began) < longestLag; {
+		var next *feed.Header
 		err := o.retry(ctx, isPassing, func() (err error) {
-			last, err = feed.Last(ctx, place)
+			next, err = chain.ReadHeader(ctx)
 			return err
 		})
+		if errors.Is(err, feed.ErrNotYet) {
+			err = sleep(ctx, pollInterval)
+		} else if err == nil {
+			last, enough = next, isEnough(next)
+		}
 		if err != nil {
-			return 0, err
-		}
-		age := time.Since(at)
-		if int64(last.Through) >= at.UnixMilli() || last.End || age < 0 || age > longestLag {
-			return last.Through, nil
-		}
-		select {
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		case <-time.After(pollInterval):
+			return nil, false, err
 		}
 	}
+	return last, enough, nil
 }
 
 func (m *Moment) date() cluster.Millis { return cluster.Millis(m.Time.UnixMilli()) }
@@ -106,7 +156,7 @@ func (m *Moment) cut(ctx context.Context, o *Options, undo *undoing) (*shardSpoo
 	if err != nil {
 		return nil, 0, err
 	}
-	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}, undo: undo}
+	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}, undo: undo, takesAll: m.whole}
 	if err := c.readFeed(ctx, o); err != nil {
 		records.Close()
 		return nil, 0, err
@@ -121,6 +171,9 @@ type shardExport func(ctx context.Context, shard cluster.ShardID, emit func(*com
 func (m *Moment) write(ctx context.Context, to Storage, purpose string, o *Options, export shardExport) (*Manifest, error) {
 	made := *m.Base
 	made.ID, made.Started, made.Finished = fmt.Sprintf("%s-%s-%d", m.Base.ID, purpose, m.date()), m.Time, m.Time
+	if m.whole {
+		made.ID += fmt.Sprint("-", m.last.Number)
+	}
 	made.Shards = slices.Clone(m.Base.Shards)
 	err := o.eachShard(ctx, "replayed", made.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
 		at := m.Base.placeOf(shard)
@@ -148,7 +201,8 @@ func (m *Moment) write(ctx context.Context, to Storage, purpose string, o *Optio
 // replayShard returns one of the base's shards with its records applied.
 func (m *Moment) replayShard(ctx context.Context, shard cluster.ShardID, records *shardSpool, o *Options) (*command.Replay, error) {
 	replay := command.NewReplay()
-	err := o.read(ctx, m.Folder, m.Base.part(shard), func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) })
+	add := func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) }
+	err := o.read(ctx, m.Folder, m.Base.part(shard), m.Base.Redating(m.last.Leads, add))
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +227,8 @@ type cutter struct {
 	// undo may be nil. For its sake the cutter reads on, and past means that the rest of the feed is after the moment.
 	undo *undoing
 	past bool
+	// takesAll means that it compares no dates.
+	takesAll bool
 }
 
 type recordKey struct {
@@ -182,65 +238,65 @@ type recordKey struct {
 }
 
 func (c *cutter) readFeed(ctx context.Context, o *Options) error {
-	chain := feed.At(c.place, c.Base.Segment+1)
-	end := c.date()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	written := c.last.Number
 	if c.undo != nil {
-		end = max(end, c.undo.now)
+		written = max(written, c.undo.last)
 	}
-	for through := cluster.Millis(0); through < end; {
-		c.past = through >= c.date()
-		var segment *feed.Segment
-		err := o.retry(ctx, isPassing, func() (err error) {
-			segment, err = chain.Read(ctx, cluster.AllHashes)
-			return err
-		})
-		if errors.Is(err, feed.ErrNotYet) {
-			return fmt.Errorf("%w: %s is missing", ErrDamaged, feed.Name(chain.Next()))
-		} else if err != nil {
+	at := c.Base.Bookmark(c.Folder, c.last.Leads)
+	stretches, failure := FeedReading{Place: c.place, From: at, Base: c.Base, Written: written, Options: *o}.Start(ctx)
+	c.past = at.Segment > c.last.Number
+	for next := at.Segment; next <= written && (!c.past || c.undo != nil); next++ {
+		stretch, more := <-stretches
+		if !more {
+			return failure()
+		}
+		if err := c.takeSegment(stretch); err != nil {
 			return err
 		}
-		if err := c.takeSegment(segment); err != nil {
-			return err
-		}
-		through = segment.Through
+		c.past = c.past || next == c.last.Number || (!c.whole && stretch.Through > c.date())
 	}
 	return c.records.flush()
 }
 
-func (c *cutter) takeSegment(segment *feed.Segment) error {
-	for _, gap := range segment.Gaps {
-		if gap.Since < c.date() && c.hashes.overlap(gap.Hashes) {
+func (c *cutter) takeSegment(stretch *Stretch) error {
+	for _, gap := range stretch.Gaps {
+		if !c.hashes.overlap(gap.Hashes) {
+			continue
+		}
+		if gap.Since < c.date() {
 			return fmt.Errorf("%v.\nName %s or an earlier time, or one after the next base", gap, feed.Date(gap.Since))
 		}
+		c.takesAll = false // the feed is complete only up to the moment's date
 	}
 	if c.undo != nil {
-		if err := c.undo.checkGaps(segment); err != nil {
+		if err := c.undo.checkGaps(stretch.Gaps); err != nil {
 			return err
 		}
 	}
-	for _, step := range segment.Steps {
-		if err := c.takeStep(step); err != nil {
-			return fmt.Errorf("segment %d: %w", segment.Number, err)
+	for _, step := range stretch.Steps {
+		if err := c.takeStep(stretch, step); err != nil {
+			return fmt.Errorf("segment %d: %w", stretch.Number, err)
 		}
 	}
 	return nil
 }
 
-func (c *cutter) takeStep(step feed.Step) error {
-	records, inBase, err := c.lacking(step)
+func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
+	records, inBase, err := lacking(stretch, step)
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	// A transaction has happened once any shard has committed it.
-	date := slices.MinFunc(step, func(a, b change.Change) int { return cmp.Compare(a.Date, b.Date) }).Date
-	switch later := c.past || date > c.date() || c.followsLater(records); {
+	later := c.past || (!c.takesAll && (step.Date() > c.date() || c.followsLater(records)))
+	switch {
 	case later && inBase:
 		return errors.New("the base has part of a transaction that is dated after that time, as the clocks differed. Name a later time")
 	case later:
-		c.leaveOut(records, date)
+		c.leaveOut(step, records)
 		return nil
 	case !step.Whole() && len(c.hashes) == 0:
-		return fmt.Errorf("a transaction lacks a part, which is in a gap. Name %s or an earlier time", feed.Date(date-1))
+		return fmt.Errorf("a transaction lacks a part, which is in a gap. Name %s or an earlier time", feed.Date(step.Date()-1))
 	}
 	c.requests++
 	for i := range records {
@@ -251,9 +307,9 @@ func (c *cutter) takeStep(step feed.Step) error {
 	return nil
 }
 
-func (c *cutter) leaveOut(records []change.Record, date cluster.Millis) {
-	if c.undo != nil {
-		c.undo.note(records, date)
+func (c *cutter) leaveOut(step feed.Step, records []change.Record) {
+	if c.undo != nil && c.undo.precedes(step) {
+		c.undo.note(records, step.Date())
 	}
 	for i := 0; i < len(records) && !c.past; i++ {
 		for _, key := range changedKeys(&records[i]) {
@@ -263,12 +319,12 @@ func (c *cutter) leaveOut(records []change.Record, date cluster.Millis) {
 }
 
 // lacking returns the records of a step that the base lacks, and reports whether it has others.
-func (c *cutter) lacking(step feed.Step) (records []change.Record, inBase bool, err error) {
+func lacking(stretch *Stretch, step feed.Step) (records []change.Record, inBase bool, err error) {
 	for i := 0; i < len(step) && err == nil; i++ {
 		err = step[i].EachRecord(func(r *change.Record) error {
 			switch {
 			case r.Kind == change.Lost: // a gap stands for it
-			case c.Base.Has(&step[i], r.Hash):
+			case stretch.InBase(&step[i], r.Hash):
 				inBase = true
 			default:
 				records = append(records, *r)

@@ -70,7 +70,10 @@ func (h *history) ship(through int, gaps []feed.Gap, steps ...feed.Step) {
 
 // at returns the keys of a moment, or the error.
 func (h *history) at(when time.Time, o Options) string {
-	moment, err := FindMoment(h.Context(), h.place, when, o)
+	moment, err := LatestMoment(h.Context(), h.place, o)
+	if !when.IsZero() {
+		moment, err = FindMoment(h.Context(), h.place, when, o)
+	}
 	if err != nil {
 		return err.Error()
 	}
@@ -107,7 +110,7 @@ func TestAMomentHasTheRequestsUpToIt(t *testing.T) {
 		9: "no base is as old as that", 100: "[a=0 b=0]", 110: "[a=1 b=0]", 139: "[a=1 b=0 c=1]", 159: "[a=1 c=1]",
 		160: "[a=2 c=2]", 201: "the feed reaches only",
 	})
-	if got := h.at(time.Time{}, testOptions); got != "[a=2 c=2]" {
+	if got := h.at(time.Time{}, testOptions); got != "[a=2 c=2 d=1]" {
 		t.Errorf("the latest moment gives %q", got)
 	}
 	must(t, os.Remove(filepath.Join(string(h.place), feed.Name(2))))

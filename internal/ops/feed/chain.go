@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,8 @@ var (
 	ErrNotYet = errors.New("the next segment has not been written yet")
 	ErrTaken  = errors.New("another process has written the next segment")
 	ErrEnded  = errors.New("the feed has ended with a cut-over")
-	ErrForked = errors.New("the segment does not follow the one before it")
+	// ErrForked means that the place has gone back to an earlier state, has another feed, or is not mounted.
+	ErrForked = errors.New("the place does not have the segments that it had before")
 )
 
 // Chain is a position between two segments of a feed. It reads the next one, or writes it.
@@ -44,6 +46,50 @@ func At(place Place, number uint64) *Chain {
 		c.previous = new(digest)
 	}
 	return c
+}
+
+// After returns the position after a segment that had some Digest. With none, any segment of that number will do.
+func After(place Place, number uint64, sum string) *Chain {
+	c := At(place, number+1)
+	if sum != "" {
+		decoded, _ := hex.DecodeString(sum) // a malformed one fits no segment
+		c.previous = new(digest)
+		copy(c.previous[:], decoded)
+	}
+	return c
+}
+
+// Digest returns that of the last segment, which names the whole feed up to there. It is empty if the chain has read none.
+func (c *Chain) Digest() string {
+	if c.previous == nil {
+		return ""
+	}
+	return hex.EncodeToString(c.previous[:])
+}
+
+// Check fails with ErrForked unless the place still has the segment before the position, and with ErrPruned if the next is gone too.
+func (c *Chain) Check(ctx context.Context) error {
+	if c.next == 1 {
+		return nil
+	}
+	x, sum, err := At(c.place, c.next-1).readIndex(ctx)
+	switch {
+	case err == nil && (c.previous == nil || sum == *c.previous):
+		c.previous, c.ended = &sum, x.End
+		return nil
+	case err == nil:
+		return fmt.Errorf("%w: %s has been replaced", ErrForked, Name(c.next-1))
+	case !errors.Is(err, ErrNotYet):
+		return fmt.Errorf("read %s: %w", Name(c.next-1), err)
+	}
+	first, err := First(ctx, c.place)
+	switch {
+	case err != nil || c.next == first: // the next segment names the pruned one
+		return err
+	case c.next < first:
+		return fmt.Errorf("segment %d %w, and the feed now begins with %d", c.next, ErrPruned, first)
+	}
+	return fmt.Errorf("%w: %s is gone", ErrForked, Name(c.next-1))
 }
 
 func (c *Chain) name() string { return Name(c.next) }
@@ -137,7 +183,7 @@ func (c *Chain) open(ctx context.Context, read func(io.Reader) error) error {
 }
 
 // Write numbers a segment, and makes it the next. After ErrTaken, Read tells what is there.
-// After any other failure it may be given the same segment again, whether or not that was stored.
+// After ErrForked the chain is of no more use. After any other failure it may be given the same segment again, whether or not that was stored.
 func (c *Chain) Write(ctx context.Context, s *Segment) error {
 	if c.ended {
 		return ErrEnded
@@ -147,6 +193,9 @@ func (c *Chain) Write(ctx context.Context, s *Segment) error {
 	}
 	s.Number = c.next
 	file, sum, err := encode(s, *c.previous)
+	if err == nil {
+		err = c.Check(ctx)
+	}
 	if err == nil {
 		err = c.place.Create(ctx, c.name(), file.reader())
 	}
@@ -158,7 +207,10 @@ func (c *Chain) Write(ctx context.Context, s *Segment) error {
 		}
 	}
 	if err == nil {
-		err = c.checkUnpruned(ctx)
+		err = c.checkStored(ctx, sum)
+	}
+	if errors.Is(err, ErrPruned) { // this writer has been away for so long that another's segment with its number is gone
+		err = ErrTaken
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", c.name(), err)
@@ -167,11 +219,18 @@ func (c *Chain) Write(ctx context.Context, s *Segment) error {
 	return nil
 }
 
-// checkUnpruned stops a writer that has been away for so long that another's segment with its number has been pruned.
-func (c *Chain) checkUnpruned(ctx context.Context) error {
+// checkStored fails unless a segment that has just been created lies in the same place as the one before it.
+// A volume may have been unmounted just before the write, or mounted again just after it.
+func (c *Chain) checkStored(ctx context.Context, sum digest) error {
 	first, err := First(ctx, c.place)
 	if err == nil && c.next < first {
-		return ErrTaken
+		err = ErrPruned
+	}
+	if err == nil {
+		err = c.Check(ctx)
+	}
+	if err == nil {
+		err = (&Chain{place: c.place, next: c.next + 1, previous: &sum}).Check(ctx)
 	}
 	return err
 }

@@ -26,7 +26,8 @@ func ForceEnd(ctx context.Context, store Store) error {
 		if err != nil || last.End {
 			return err
 		}
-		end := Header{Cluster: last.Cluster, Through: last.Through, Latest: last.Latest, CursorsIn: last.CursorsIn, GapIn: last.GapIn, End: true, Forced: true}
+		end := last.Successor()
+		end.End, end.Forced = true, true
 		err = chain.Write(ctx, &Segment{Header: end})
 		if !errors.Is(err, ErrTaken) {
 			return err

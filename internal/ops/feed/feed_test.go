@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -207,5 +209,49 @@ func BenchmarkSegment(b *testing.B) {
 			}
 			report(b)
 		})
+	}
+}
+
+// mounted is a place whose volume can be taken away, also just before or after a file is created.
+type mounted struct {
+	Place
+	beforeCreate, afterCreate func()
+}
+
+func (m *mounted) Create(ctx context.Context, name string, content io.ReadSeeker) error {
+	m.beforeCreate()
+	defer m.afterCreate()
+	return m.Place.Create(ctx, name, content)
+}
+
+func TestNoSegmentCountsAsStoredBeneathAnUnmountedVolume(t *testing.T) {
+	for _, away := range []string{"all the time", "from the write on", "during the write"} {
+		volume, nothing := &feedtest.Memory{}, func() {}
+		point := &mounted{volume, nothing, nothing}
+		chain := At(point, 1)
+		must(t, chain.Write(t.Context(), traffic(1, false)))
+		point.beforeCreate = func() { point.Place = &feedtest.Memory{} }
+		switch away {
+		case "all the time":
+			point.beforeCreate()
+		case "during the write":
+			point.afterCreate = func() { point.Place = volume }
+		}
+		if err := chain.Write(t.Context(), traffic(2, false)); !errors.Is(err, ErrForked) {
+			t.Errorf("with the volume away %s, the write gives %v", away, err)
+		}
+	}
+}
+
+func TestAHoleOfManySegmentsIsNoEnd(t *testing.T) {
+	place := &feedtest.Memory{}
+	for chain := At(place, 1); chain.Next() <= 40; {
+		must(t, chain.Write(t.Context(), &Segment{}))
+	}
+	for number := uint64(7); number < 17; number++ {
+		place.Files.Delete(Name(number))
+	}
+	if last, err := Last(t.Context(), place); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the last segment is %+v: %v", last, err)
 	}
 }

@@ -90,21 +90,15 @@ func Search(ctx context.Context, place Place, reached func(*Header) bool) (uint6
 // ErrPruned means that a segment is from before the oldest base that is kept.
 var ErrPruned = errors.New("has been pruned")
 
-// CheckNotMissing fails if a segment that is not there has been pruned or deleted.
-func CheckNotMissing(ctx context.Context, place Place, number uint64) error {
-	first, err := First(ctx, place)
-	if err != nil {
-		return err
-	}
-	if number < first {
-		return fmt.Errorf("segment %d %w, and the feed now begins with %d", number, ErrPruned, first)
-	}
-	return CheckLast(ctx, place, number-1)
-}
+// farthestLook is how far CheckLast looks beyond a segment.
+const farthestLook = 1 << 12
 
-// CheckLast fails if the segment after one is missing, though the next is there. Whoever waits for it would wait for ever.
+// CheckLast fails if the segment after one is missing, though it finds a later one. Whoever waits for it would wait for ever.
 func CheckLast(ctx context.Context, place Place, number uint64) error {
-	_, err := At(place, number+2).ReadHeader(ctx)
+	err := ErrNotYet
+	for beyond := uint64(1); beyond <= farthestLook && errors.Is(err, ErrNotYet); beyond *= 2 {
+		_, err = At(place, number+1+beyond).ReadHeader(ctx)
+	}
 	if errors.Is(err, ErrNotYet) {
 		return nil
 	}

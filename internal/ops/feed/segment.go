@@ -3,11 +3,14 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 )
 
 // Segment is the changes that one round of shipping has put in order.
@@ -30,17 +33,29 @@ func (s Step) Whole() bool {
 	return false
 }
 
+// Date returns the request's one date. A transaction has happened once any shard has committed it.
+func (s Step) Date() cluster.Millis {
+	return slices.MinFunc(s, func(a, b change.Change) int { return cmp.Compare(a.Date, b.Date) }).Date
+}
+
 // Header is what a segment says besides its changes.
 type Header struct {
 	// Number counts the segments from one.
 	Number  uint64
 	Cluster cluster.ID
 	// This segment and the earlier ones have every write that was acknowledged before Through, and no change or gap dated after Latest.
+	// Latest is also no earlier than the moment at which the segment was cut. All dates are the cluster's.
 	Through, Latest cluster.Millis
+	// Leads are those by which the header has its dates. Like Serial and Marks, they are written from cluster format 9 on.
+	Leads *clock.Leads `cbor:",omitempty"`
+	// Serial rises from segment to segment, and is at least the date. So it also rises from one feed to its successor.
+	Serial uint64 `cbor:",omitempty"`
 	// Cursors has where some shards are after this segment: those whose steps do not show that.
 	// CursorsIn names the latest segment that has them all.
 	Cursors   map[cluster.ShardID]Cursor `cbor:",omitempty"`
 	CursorsIn uint64
+	// Marks has the latest change in the feed of each shard among the Cursors.
+	Marks map[cluster.ShardID]change.Mark `cbor:",omitempty"`
 	// Gaps stand before the segment's steps. GapIn names the latest segment that has any. The first has one: all that came before the feed.
 	Gaps  []Gap `cbor:",omitempty"`
 	GapIn uint64
@@ -48,6 +63,35 @@ type Header struct {
 	End bool `cbor:",omitempty"`
 	// Forced means that the second region has written that end, so that the cluster may have later writes.
 	Forced bool `cbor:",omitempty"`
+}
+
+// Rank returns the number with which the positions of the segment's lines begin.
+func (h *Header) Rank() uint64 { return max(h.Serial, h.Number) }
+
+// By returns the header with its dates by other leads. Where the cells' clocks were stepped by different amounts, its bounds get wider.
+func (h *Header) By(leads *clock.Leads) *Header {
+	moved := *h
+	if h.Leads == nil || leads == nil {
+		return &moved
+	}
+	least, most := h.Leads.StepsTo(leads)
+	moved.Leads, moved.Gaps = leads, slices.Clone(h.Gaps)
+	moved.Through += least
+	moved.Latest += most
+	for i := range moved.Gaps {
+		moved.Gaps[i].Since += least
+		moved.Gaps[i].Until += most
+	}
+	return &moved
+}
+
+// Successor returns the header of a next segment that adds nothing.
+func (h *Header) Successor() Header {
+	next := Header{Cluster: h.Cluster, Through: h.Through, Latest: h.Latest, Leads: h.Leads, CursorsIn: h.CursorsIn, GapIn: h.GapIn}
+	if h.Serial != 0 {
+		next.Serial = h.Serial + 1
+	}
+	return next
 }
 
 // Cursor is how far a shard's changes are in the feed: all up to a Number, and some parts of transactions Ahead of that.

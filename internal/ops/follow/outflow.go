@@ -9,10 +9,13 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
+	"time"
 
+	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -35,13 +38,9 @@ var (
 type outPosition struct {
 	// Run is drawn by each run.
 	Run uint64 `json:"run"`
-	// Segment is the next to apply, but for its first Steps. It is zero until a base has been loaded whole.
-	Segment uint64 `json:"segment"`
-	Steps   int    `json:"steps"`
-	// Through is the date before which the server has every acknowledged write.
-	Through cluster.Millis `json:"through_ms"`
-	// Base is the folder of that base, for as long as a segment may have changes that it has too.
-	Base string `json:"base"`
+	// The Bookmark's Segment is zero until a base has been loaded whole. The server has that one's first Steps.
+	backup.Bookmark
+	Steps int `json:"steps"`
 	// Evicted is the server's count of evicted keys from before that base.
 	Evicted     int64 `json:"evicted"`
 	TimedFields bool  `json:"timed_fields"`
@@ -56,16 +55,23 @@ type Outflow struct {
 	// Options are for reading the place. They must have a Tell.
 	Options backup.Options
 
+	id     change.FeedID
 	server *conn
 	// key is the position's, and stored what this run last saw there.
 	key, stored string
 	at          outPosition
 	batch       outBatch
 	through     atomic.Int64
+	leads       atomic.Pointer[clock.Leads]
 }
 
 // Through returns the date before which the server has every acknowledged write, or zero while a base loads. Any goroutine may call it.
 func (o *Outflow) Through() cluster.Millis { return cluster.Millis(o.through.Load()) }
+
+// Lag returns how far the server is behind a segment of the feed.
+func (o *Outflow) Lag(last *feed.Header) time.Duration {
+	return max(last.By(o.leads.Load()).Through.Sub(o.Through()), 0)
+}
 
 // CheckServer fails unless a server is of a kind that can take an export. It reports whether that has any key.
 func (s *Source) CheckServer(ctx context.Context) (hasKeys bool, err error) {
@@ -88,9 +94,9 @@ func (s *Source) CheckServer(ctx context.Context) (hasKeys bool, err error) {
 // Connect reads the server's position, and writes nothing. The connection ends with the context.
 // It fails with ErrNoExport if there is none, and Run may then begin one.
 func (o *Outflow) Connect(ctx context.Context) error {
-	err := backup.Patiently(ctx, o.Options, func() error {
-		_, id, err := feed.Identify(ctx, o.From)
-		o.key = fmt.Sprintf("spotkv-export:%016x", uint64(id))
+	err := backup.Patiently(ctx, o.Options, func() (err error) {
+		_, o.id, err = feed.Identify(ctx, o.From)
+		o.key = fmt.Sprintf("spotkv-export:%016x", uint64(o.id))
 		return err
 	})
 	if err != nil {
@@ -115,8 +121,14 @@ func (o *Outflow) load() error {
 	if err := json.Unmarshal(v.Text, &o.at); err != nil {
 		return fmt.Errorf("the key %s is not as an export has left it: %w", o.key, err)
 	}
-	o.through.Store(int64(o.at.Through))
+	o.publish()
 	return nil
+}
+
+// publish shows the position to other goroutines.
+func (o *Outflow) publish() {
+	o.through.Store(int64(o.at.Through))
+	o.leads.Store(o.at.Leads)
 }
 
 // Run follows Connect. It takes over from any earlier run, and returns nil once the server has the feed up to a planned end.
@@ -125,7 +137,7 @@ func (o *Outflow) Run(ctx context.Context) error {
 	for err == nil && !o.at.Ended {
 		err = o.applySegments(ctx)
 		if errors.Is(err, errNeedsBase) {
-			err = o.loadNextBase(ctx)
+			err = o.loadNextBase(ctx, err)
 		}
 	}
 	return err
@@ -164,7 +176,7 @@ func (o *Outflow) commit() error {
 		return err
 	}
 	o.stored = string(position)
-	o.through.Store(int64(o.at.Through))
+	o.publish()
 	for _, reply := range replies {
 		if refusal := reply.Err(); refusal != nil {
 			o.at.Segment, o.at.Through, o.at.Ended = 0, 0, false
@@ -216,11 +228,16 @@ func (o *Outflow) evicted() (int64, error) {
 }
 
 // loadNextBase empties the server, which serves nobody yet.
-func (o *Outflow) loadNextBase(ctx context.Context) error {
-	base, folder, err := awaitBase(ctx, o.From, o.at.Segment, o.Options)
+func (o *Outflow) loadNextBase(ctx context.Context, why error) error {
+	base, err := awaitBase(ctx, o.From, o.id, o.at.Bookmark, why, o.Options)
+	if base == nil {
+		return err
+	}
+	last, err := lastHeader(ctx, o.From, o.Options)
 	if err != nil {
 		return err
 	}
+	folder := base.folder
 	o.Options.Tell(fmt.Sprintf("Loading the base %s.", folder))
 	evicted, err := o.evicted()
 	if err != nil {
@@ -228,43 +245,62 @@ func (o *Outflow) loadNextBase(ctx context.Context) error {
 	}
 	o.at, o.batch = outPosition{Run: o.at.Run, Evicted: evicted}, outBatch{}
 	o.batch.run(0, "flushall", []byte("async"))
-	err = backup.EachEntry(ctx, folder, base, 0, o.Options, func(e command.Entry) error {
+	err = backup.EachEntry(ctx, folder, base.Manifest, 0, o.Options, base.Redating(last.Leads, func(e command.Entry) error {
 		if err := o.batch.addEntry(&e); err != nil {
 			return err
 		}
 		return o.commitIfFull()
-	}, func(int) error { return nil })
+	}), func(int) error { return nil })
 	if err != nil {
 		return err
 	}
-	o.at.Segment, o.at.Base, o.at.Through = base.Segment+1, backup.FolderName(folder), cluster.Millis(base.Started.UnixMilli())
+	o.at.Bookmark = base.Bookmark(folder, last.Leads)
 	return o.commit()
 }
 
 // applySegments returns nil after the feed's end.
 func (o *Outflow) applySegments(ctx context.Context) error {
-	base, err := overlappingBase(ctx, o.From, o.at.Segment, o.at.Base, o.Options)
-	if errors.Is(err, errNeedsBase) {
-		o.at.Segment = 0
+	if o.at.Segment == 0 {
+		return errNeedsBase
 	}
-	if err != nil {
+	if err := o.checkClocks(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	segments, failure := readSegments(ctx, o.From, o.at.Segment, o.Options)
+	segments, failure := readSegments(ctx, o.From, o.at.Bookmark, o.Options)
 	for segment := range segments {
-		if err := o.applySegment(segment, base); err != nil || segment.End {
-			return err
+		err := o.applySegment(segment)
+		if err == nil && !segment.End && segment.Number%beatsPerInspection == 0 {
+			err = o.checkClocks(ctx)
 		}
-		if o.at.Base == "" {
-			base = nil
+		if err != nil || segment.End {
+			return err
 		}
 	}
 	return failure()
 }
 
-func (o *Outflow) applySegment(segment *feed.Segment, base *backup.Manifest) error {
+// checkClocks fails with errNeedsBase if the server's keys have their lifetimes by a clock of the cluster that has since been set right.
+func (o *Outflow) checkClocks(ctx context.Context) error {
+	last, err := lastHeader(ctx, o.From, o.Options)
+	if err != nil || last.By(o.at.Leads).Latest == last.Latest {
+		return err
+	}
+	told, err := o.server.do("TIME")
+	if err != nil || len(told.Items) == 0 {
+		return cmp.Or(err, resp.ErrMalformed)
+	}
+	now := cluster.Millis(number(string(told.Items[0].Text)) * 1000)
+	if !hasDrifted(last, o.at.Leads, now, now) {
+		return nil
+	}
+	o.Options.Tell("The newest base is loaded again, since the cluster's clocks were wrong when the last was.")
+	o.at.Segment = 0
+	return errNeedsBase
+}
+
+func (o *Outflow) applySegment(segment *backup.Stretch) error {
 	if segment.Forced {
 		return errors.New("a second region has taken over from the cluster: export from that one")
 	}
@@ -272,8 +308,9 @@ func (o *Outflow) applySegment(segment *feed.Segment, base *backup.Manifest) err
 		o.Options.Tell(fmt.Sprintf("Segment %d has a gap: %v.", segment.Number, segment.Gaps[0]))
 		return errNeedsBase
 	}
+	o.at.Begun = segment.After.Digest
 	for o.at.Steps < len(segment.Steps) {
-		if err := eachLacking(segment.Steps[o.at.Steps], base, o.batch.addRecord); err != nil {
+		if err := segment.EachRecord(segment.Steps[o.at.Steps], o.batch.addRecord); err != nil {
 			return fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 		o.at.Steps++
@@ -281,10 +318,7 @@ func (o *Outflow) applySegment(segment *feed.Segment, base *backup.Manifest) err
 			return err
 		}
 	}
-	o.at.Segment, o.at.Steps, o.at.Through, o.at.Ended = segment.Number+1, 0, max(o.at.Through, segment.Through), segment.End
-	if base != nil && !base.MayOverlapAfter(&segment.Header) {
-		o.at.Base = ""
-	}
+	o.at.Bookmark, o.at.Steps, o.at.Ended = segment.After, 0, segment.End
 	return o.commit()
 }
 

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -17,81 +20,100 @@ var (
 	errNoBase    = errors.New("the feed has ended, and has no whole base to go on from")
 )
 
-// awaitBase returns the newest whole base, once one has begun after some segment.
-func awaitBase(ctx context.Context, place backup.Storage, segment uint64, o backup.Options) (*backup.Manifest, backup.Storage, error) {
+// foundBase is a base with its folder.
+type foundBase struct {
+	*backup.Manifest
+	folder backup.Storage
+}
+
+// awaitBase follows some errNeedsBase of a reader, and returns the newest whole base once that takes the reader further.
+// It returns none if the place was only away, so that the reader can go on from its bookmark.
+func awaitBase(ctx context.Context, place backup.Storage, id change.FeedID, at backup.Bookmark, why error, o backup.Options) (*foundBase, error) {
+	forked := errors.Is(why, feed.ErrForked)
 	for told := false; ; told = true {
+		if forked && at.Check(ctx, place, o) == nil {
+			return nil, pause(ctx, beat)
+		}
+		if err := checkSameFeed(ctx, place, id, o); err != nil {
+			return nil, err
+		}
 		last, err := lastHeader(ctx, place, o)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		base, folder, err := backup.NewestBase(ctx, place, o)
 		switch {
-		case err != nil || (base != nil && base.Segment >= segment):
-			return base, folder, err
+		case err != nil:
+			return nil, err
+		case base != nil && goesFurther(base, last, &at, why):
+			return &foundBase{base, folder}, nil
 		case last.End:
-			return nil, nil, fmt.Errorf("%s: %w", place, errNoBase)
+			return nil, fmt.Errorf("%s: %w", place, errNoBase)
 		case !told:
 			o.Tell("Waiting for a whole base, which the shipper takes. Any keys stay as they are meanwhile.")
 		}
 		if err := pause(ctx, beat); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 }
 
-// lastHeader returns an empty one if the shipper has yet to write its first.
-func lastHeader(ctx context.Context, place backup.Storage, o backup.Options) (last *feed.Header, err error) {
-	err = backup.Patiently(ctx, o, func() (err error) {
-		last, err = feed.Last(ctx, place)
+// goesFurther reports whether a base and the segments up to the last give more than a reader has.
+func goesFurther(base *backup.Manifest, last *feed.Header, at *backup.Bookmark, why error) bool {
+	switch {
+	case errors.Is(why, feed.ErrForked): // the reader's number means nothing in this history
+		return base.Segment >= last.GapIn && last.By(at.Leads).Through >= at.Through
+	case errors.Is(why, backup.ErrBaseGone):
+		return true
+	}
+	return base.Segment >= at.Segment
+}
+
+// checkSameFeed fails if a place has come to hold another feed. One that holds none may only be away.
+func checkSameFeed(ctx context.Context, place backup.Storage, id change.FeedID, o backup.Options) error {
+	return backup.Patiently(ctx, o, func() error {
+		_, found, err := feed.Identify(ctx, place)
+		switch {
+		case errors.Is(err, feed.ErrNone):
+			return nil
+		case err == nil && found != id:
+			return fmt.Errorf("%s now holds another feed", place)
+		}
 		return err
 	})
+}
+
+// lastHeader returns an empty one if the shipper has yet to write its first.
+func lastHeader(ctx context.Context, place backup.Storage, o backup.Options) (*feed.Header, error) {
+	last, err := backup.LastSegment(ctx, place, o)
 	if errors.Is(err, feed.ErrNone) {
 		return new(feed.Header), nil
 	}
 	return last, err
 }
 
-// overlappingBase takes a reader's next segment, and the folder of the base that it has loaded, if that still matters.
-// It returns that base's manifest, or nil. After errNeedsBase any base will do.
-func overlappingBase(ctx context.Context, place backup.Storage, segment uint64, folder string, o backup.Options) (*backup.Manifest, error) {
-	if segment == 0 {
-		return nil, errNeedsBase
-	}
-	if folder == "" {
-		return nil, nil
-	}
-	base, err := backup.ReadManifest(ctx, place.Folder(folder), o)
-	if errors.Is(err, backup.ErrNoBackup) {
-		o.Tell(fmt.Sprintf("The base %s has been pruned.", folder))
-		return nil, errNeedsBase
-	}
-	return base, err
-}
-
-// readSegments sends those from a number on. Once it has closed its channel, failure says why.
-func readSegments(ctx context.Context, place backup.Storage, first uint64, o backup.Options) (_ <-chan *feed.Segment, failure func() error) {
-	segments := make(chan *feed.Segment)
-	var err error
-	go func() {
-		defer close(segments)
-		err = backup.ReadSegments(ctx, place, first, o, segments)
-		if errors.Is(err, feed.ErrPruned) {
-			o.Tell(fmt.Sprintf("The follower is too far behind: %v.", err))
-			err = errNeedsBase
+// readSegments sends those after a bookmark. Once it has closed its channel, failure says why.
+func readSegments(ctx context.Context, place backup.Storage, from backup.Bookmark, o backup.Options) (_ <-chan *backup.Stretch, failure func() error) {
+	segments, cause := backup.FeedReading{Place: place, From: from, Options: o}.Start(ctx)
+	return segments, func() error {
+		err := cause()
+		if errors.Is(err, feed.ErrPruned) || errors.Is(err, feed.ErrForked) || errors.Is(err, backup.ErrBaseGone) {
+			o.Tell(fmt.Sprintf("The feed does not go on from segment to segment: %v.", err))
+			return fmt.Errorf("%w: %w", errNeedsBase, err)
 		}
-	}()
-	return segments, func() error { return err }
+		return err
+	}
 }
 
-// eachLacking visits the records of a request that a base lacks, or all if that is nil.
-func eachLacking(step feed.Step, base *backup.Manifest, visit func(*change.Record) error) (err error) {
-	for i := 0; i < len(step) && err == nil; i++ {
-		err = step[i].EachRecord(func(r *change.Record) error {
-			if base != nil && base.Has(&step[i], r.Hash) {
-				return nil
-			}
-			return visit(r)
-		})
-	}
-	return err
+// mostDrift is how far a follower lets all lifetimes be off before it loads a base again.
+const mostDrift = 10 * time.Second
+
+// hasDrifted reports whether a follower has tied itself to its source while a wall clock was wrong.
+//
+// It spells the source's dates by the leads of that moment, and its own too, so that a later step of either side's clocks changes
+// no lifetime. But if that step has set a clock right, the present dates fit each other, and those spellings do not.
+// The target's date is now by its present leads, and tied by the earlier ones.
+func hasDrifted(last *feed.Header, leads *clock.Leads, now, tied cluster.Millis) bool {
+	lag, tiedLag := now.Sub(last.Latest), tied.Sub(last.By(leads).Latest)
+	return (lag-tiedLag).Abs() > mostDrift && lag.Abs() < tiedLag.Abs()/2
 }

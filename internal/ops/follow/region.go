@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
@@ -34,6 +35,9 @@ const (
 	ofSaves
 )
 
+// errDrifted means that the cluster's keys have their lifetimes by a wall clock that has since been set right.
+var errDrifted = errors.New("a region's clocks were wrong when the base was loaded")
+
 // errRebuilt means that a shard may have lost changes that it had taken.
 var errRebuilt = errors.New("`spotkv recover` has rebuilt a shard")
 
@@ -42,12 +46,11 @@ type feedPlan struct {
 	ID change.FeedID
 	// Saves counts the saves of the plan.
 	Saves uint64
-	// Segment is the next to apply, and Position that of the last change before it. Segment is zero until a base has been loaded whole.
-	Segment, Position uint64
-	// Through is the date before which the cluster has every write that the source has acknowledged.
-	Through cluster.Millis
-	// Base is the folder of that base, for as long as a segment may have changes that it has too.
-	Base string
+	// The Bookmark's Segment is zero until a base has been loaded whole. Position is that of the last change before it.
+	backup.Bookmark
+	Position uint64
+	// OwnLeads are this cluster's from when the Bookmark got the source's. Together they tie the two running times.
+	OwnLeads *clock.Leads `cbor:",omitempty"`
 	// Recoveries are the shards' from before that base was loaded.
 	Recoveries []int64
 	// Ended means that the last segment was the feed's end, and Forced that it was no planned one.
@@ -72,6 +75,9 @@ type Region struct {
 	mu     sync.Mutex
 	plan   feedPlan
 	status RegionStatus
+	// date is a reading of the cluster's clock, by the plan's OwnLeads, which was taken at dated.
+	date  cluster.Millis
+	dated time.Time
 }
 
 // RegionStatus is how far a Region has got.
@@ -84,6 +90,8 @@ type RegionStatus struct {
 	Through cluster.Millis
 	// AtGap means that it waits for a base, and Ended that it waits for the cut-over.
 	AtGap, Ended bool
+	// Lag is how long ago Through was, by the cluster's clock.
+	Lag time.Duration
 	// Changes counts those that this process has applied: one for each request and shard of the source.
 	Changes int64
 }
@@ -94,7 +102,17 @@ func (r *Region) Status() RegionStatus {
 	defer r.mu.Unlock()
 	s := r.status
 	s.Through, s.AtGap, s.Ended = r.plan.Through, len(r.plan.Gaps) > 0, r.plan.Ended
+	s.Lag = max(r.date.Sub(s.Through)+time.Since(r.dated), 0)
 	return s
+}
+
+// readClock returns the cluster's time, and keeps it for the status.
+func (r *Region) readClock(ctx context.Context) (clock.Time, error) {
+	now, err := backup.ReadClock(ctx, r.To, r.options())
+	if err == nil {
+		r.update(func(p *feedPlan, _ *RegionStatus) { r.date, r.dated = now.By(p.OwnLeads).Earliest(), time.Now() })
+	}
+	return now, err
 }
 
 // update changes the plan or the status, and returns the plan.
@@ -151,7 +169,7 @@ func (r *Region) checkWorthReplacing(ctx context.Context, pact *ingest.Pact) err
 
 // mayLeadAgain reports whether a run has ended only since the shards have changed under it.
 func mayLeadAgain(err error) bool {
-	return errors.Is(err, ingest.ErrSuperseded) || errors.Is(err, ingest.ErrFollowEnded) || errors.Is(err, errRebuilt)
+	return errors.Is(err, ingest.ErrSuperseded) || errors.Is(err, ingest.ErrFollowEnded) || errors.Is(err, errRebuilt) || errors.Is(err, errDrifted)
 }
 
 func (r *Region) identify(ctx context.Context) error {
@@ -274,6 +292,12 @@ func (r *Region) takeOver(ctx context.Context, last ingest.Pact) error {
 	default:
 		r.To.Tell("A shard may have lost what it was given, as after a recovery. The newest base is loaded again.")
 	}
+	if err := r.checkClocks(ctx, &p); errors.Is(err, errDrifted) {
+		r.To.tellf("The newest base is loaded again, since %v.", err)
+		p = feedPlan{ID: r.id, Recoveries: recoveries}
+	} else if err != nil {
+		return err
+	}
 	p.Saves = positions[ofSaves]
 	r.pact, r.Afresh = pact, false
 	r.update(func(own *feedPlan, s *RegionStatus) { *own, s.Active = p, true })
@@ -290,6 +314,25 @@ func (r *Region) keepAlive(ctx context.Context) (err error) {
 		if err == nil && beats%beatsPerInspection == 0 {
 			err = r.checkUnrecovered(ctx)
 		}
+		if err == nil && beats%beatsPerInspection == 0 {
+			err = r.checkClocks(ctx, new(r.current()))
+		}
+	}
+	return err
+}
+
+// checkClocks fails with errDrifted if a plan has tied the two clusters' running times by a wrong clock.
+func (r *Region) checkClocks(ctx context.Context, p *feedPlan) error {
+	if p.Segment == 0 {
+		return nil
+	}
+	now, err := r.readClock(ctx)
+	if err != nil {
+		return err
+	}
+	last, err := lastHeader(ctx, r.From, r.options())
+	if err == nil && hasDrifted(last, p.Leads, now.Earliest(), now.By(p.OwnLeads).Earliest()) {
+		return errDrifted
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,12 +30,12 @@ func (r *Region) applyToEnd(ctx context.Context) error {
 		if !errors.Is(err, errNeedsBase) {
 			return err
 		}
-		base, folder, err := awaitBase(ctx, r.From, r.current().Segment, r.options())
+		base, err := awaitBase(ctx, r.From, r.id, r.current().Bookmark, err, r.options())
 		if errors.Is(err, errNoBase) && len(r.current().Gaps) > 0 {
 			return nil
 		}
-		if err == nil {
-			err = r.loadBase(ctx, base, folder)
+		if err == nil && base != nil {
+			err = r.loadBase(ctx, base)
 		}
 		if err != nil {
 			return err
@@ -44,7 +45,8 @@ func (r *Region) applyToEnd(ctx context.Context) error {
 }
 
 // loadBase replaces all of the cluster's keys, tokens and scripts.
-func (r *Region) loadBase(ctx context.Context, base *backup.Manifest, folder backup.Storage) error {
+func (r *Region) loadBase(ctx context.Context, base *foundBase) error {
+	folder := base.folder
 	r.To.tellf("Loading the base %s.", folder)
 	o := r.options()
 	o.Progress = func(p backup.Progress) { r.update(func(_ *feedPlan, s *RegionStatus) { s.Loading = &p }) }
@@ -64,10 +66,17 @@ func (r *Region) loadBase(ctx context.Context, base *backup.Manifest, folder bac
 	if err := r.save(ctx); err != nil {
 		return err
 	}
+	last, err := lastHeader(ctx, r.From, o)
+	if err != nil {
+		return err
+	}
+	if err := r.tieClocks(ctx); err != nil {
+		return err
+	}
 	s := r.newSink(position)
 	err = s.replace(ctx, ingest.Wiped{DB: ingest.Everything, Slots: new(ingest.SlotSet)}, func() error {
-		return backup.EachShard(ctx, folder, base, o, func(ctx context.Context, read func(func(command.Entry) error) error) error {
-			return loadShard(ctx, r.newSink(s.position), read)
+		return backup.EachShard(ctx, folder, base.Manifest, o, func(ctx context.Context, read func(func(command.Entry) error) error) error {
+			return loadShard(ctx, r.newSink(s.position), func(visit func(command.Entry) error) error { return read(base.Redating(last.Leads, visit)) })
 		})
 	})
 	if err == nil {
@@ -80,10 +89,18 @@ func (r *Region) loadBase(ctx context.Context, base *backup.Manifest, folder bac
 		return err
 	}
 	r.update(func(p *feedPlan, status *RegionStatus) {
-		p.Segment, p.Position, p.Base = base.Segment+1, s.position, backup.FolderName(folder)
-		p.Through, status.Loading = cluster.Millis(base.Started.UnixMilli()), nil
+		p.Bookmark, p.Position, status.Loading = base.Bookmark(folder, last.Leads), s.position, nil
 	})
 	return r.save(ctx)
+}
+
+// tieClocks fixes the leads by which the cluster reads the source's dates, unless that is done.
+func (r *Region) tieClocks(ctx context.Context) error {
+	now, err := r.readClock(ctx)
+	if err == nil {
+		r.update(func(p *feedPlan, _ *RegionStatus) { p.OwnLeads = cmp.Or(p.OwnLeads, now.Leads()) })
+	}
+	return err
 }
 
 // loadShard writes one shard of a base beside the others. All their changes are Partial, and so share one position:
@@ -109,25 +126,26 @@ func loadShard(ctx context.Context, s *sink, read func(func(command.Entry) error
 }
 
 func (r *Region) newSink(position uint64) *sink {
-	return newSink(r.To, ingest.Author{Runner: r.pact.Runner, Part: ofChanges}, position)
+	s := newSink(r.To, ingest.Author{Runner: r.pact.Runner, Part: ofChanges}, position)
+	s.leads = r.current().OwnLeads
+	return s
 }
 
 // applySegments returns nil after the feed's end.
 func (r *Region) applySegments(ctx context.Context) error {
 	p := r.current()
-	base, err := overlappingBase(ctx, r.From, p.Segment, p.Base, r.options())
-	if errors.Is(err, errNeedsBase) {
-		r.update(func(p *feedPlan, _ *RegionStatus) { p.Segment = 0 })
+	if p.Segment == 0 {
+		return errNeedsBase
 	}
-	if err != nil {
+	if err := r.tieClocks(ctx); err != nil {
 		return err
 	}
 	// While one segment is written, the next is made into changes, and the one after that is fetched and decoded.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	segments, failure := readSegments(ctx, r.From, p.Segment, r.options())
+	segments, failure := readSegments(ctx, r.From, p.Bookmark, r.options())
 	rounds := make(chan round)
-	go prepareRounds(ctx, r.newSink(p.Position), base, segments, rounds)
+	go r.prepareRounds(ctx, p.Position, segments, rounds)
 	for round := range rounds {
 		if err := r.applyRound(ctx, &round); err != nil || round.End {
 			return err
@@ -136,33 +154,34 @@ func (r *Region) applySegments(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return failure()
+	err := failure()
+	if errors.Is(err, feed.ErrForked) {
+		r.update(func(p *feedPlan, _ *RegionStatus) {
+			p.Gaps = []feed.Gap{{Hashes: cluster.AllHashes, Since: p.Through, Until: p.Through, Why: feed.ErrForked.Error()}}
+		})
+	}
+	return err
 }
 
 // round is a segment that has been made into changes.
 type round struct {
 	feed.Header
+	after   backup.Bookmark
 	sink    *sink
 	changes int
-	// pastBase means that no later segment has a change that the base has too.
-	pastBase bool
-	failure  error
+	failure error
 }
 
-// prepareRounds goes on from an empty sink, and leaves out what a base has, unless that is nil. It closes its output when its input or the context ends.
-func prepareRounds(ctx context.Context, start *sink, base *backup.Manifest, segments <-chan *feed.Segment, to chan<- round) {
+// prepareRounds goes on from a position. It closes its output when its input or the context ends.
+func (r *Region) prepareRounds(ctx context.Context, position uint64, segments <-chan *backup.Stretch, to chan<- round) {
 	defer close(to)
-	position := start.position
 	for segment := range segments {
-		next := round{Header: segment.Header, sink: newSink(start.to, start.author, position)}
+		next := round{Header: segment.Header, after: segment.After, sink: r.newSink(position)}
 		for i := 0; i < len(segment.Steps) && next.failure == nil && len(segment.Gaps) == 0; i++ {
 			next.changes += len(segment.Steps[i])
-			next.failure = eachLacking(segment.Steps[i], base, next.sink.addRecord)
+			next.failure = segment.EachRecord(segment.Steps[i], next.sink.addRecord)
 		}
-		if base != nil && !base.MayOverlapAfter(&segment.Header) {
-			base = nil
-		}
-		position, next.pastBase = next.sink.position, base == nil
+		position = next.sink.position
 		select {
 		case to <- next:
 		case <-ctx.Done():
@@ -179,6 +198,9 @@ func (r *Region) applyRound(ctx context.Context, round *round) error {
 		return errNeedsBase
 	}
 	err := round.failure
+	if err == nil && round.changes > 0 {
+		err = r.noteBegun(ctx, round)
+	}
 	if err == nil {
 		err = round.sink.flush(ctx)
 	}
@@ -186,14 +208,17 @@ func (r *Region) applyRound(ctx context.Context, round *round) error {
 		return fmt.Errorf("segment %d: %w", round.Number, err)
 	}
 	r.update(func(p *feedPlan, status *RegionStatus) {
-		p.Segment, p.Position, p.Through = round.Number+1, round.sink.position, max(p.Through, round.Through)
+		p.Bookmark, p.Position, p.Gaps = round.after, round.sink.position, nil
 		p.Ended, p.Forced = round.End, round.Forced
-		if round.pastBase {
-			p.Base = ""
-		}
 		status.Changes += int64(round.changes)
 	})
 	return nil
+}
+
+// noteBegun saves which segment the next positions stand for. In a place that has gone back, another may get its number.
+func (r *Region) noteBegun(ctx context.Context, round *round) error {
+	r.update(func(p *feedPlan, _ *RegionStatus) { p.Begun = round.after.Digest })
+	return r.save(ctx)
 }
 
 func (s *sink) addRecord(r *change.Record) error {

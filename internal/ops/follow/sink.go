@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
@@ -20,6 +21,8 @@ const roundWeight = 32 << 20
 type sink struct {
 	to     *Target
 	author ingest.Author
+	// leads, unless they are nil, are those by which the shards are to read the changes' dates.
+	leads *clock.Leads
 	// position is that of the last change that was added.
 	position uint64
 	// pending has the changes that are yet to be sent, by their root, which no split alters.
@@ -94,13 +97,15 @@ func (s *sink) flushSome(ctx context.Context, chosen func(cluster.ShardID, queue
 }
 
 func (s *sink) send(ctx context.Context, shard cluster.HashRange, changes []ingest.Change) (err error) {
+	author := s.author
+	author.Lead, author.HasLead = s.leads.Of(s.to.Spec().RootAt(shard.First))
 	for len(changes) > 0 && err == nil {
 		n := 1
 		for weight := changes[0].Weight; n < len(changes) && weight+changes[n].Weight <= command.RestoreWeight; n++ {
 			weight += changes[n].Weight
 		}
 		err = halving(changes[:n], func(some []ingest.Change) error {
-			_, err := s.to.ask(ctx, shard, true, s.author.Apply(some))
+			_, err := s.to.ask(ctx, shard, true, author.Apply(some))
 			return err
 		})
 		changes = changes[n:]

@@ -30,6 +30,7 @@ var home = cluster.Point(0)
 type Cluster interface {
 	Spec() cluster.Spec
 	Map() cluster.Map
+	Format() cluster.Format
 	Submit(calls ...router.Call)
 }
 

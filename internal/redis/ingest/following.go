@@ -88,10 +88,19 @@ func SwapCutOver(expected, notes []byte, enter *Pact) command.Args {
 }
 
 // Author is who sends changes: a Pact's Runner, for one part.
-type Author struct{ Runner, Part uint64 }
+type Author struct {
+	Runner, Part uint64
+	// Lead, if HasLead, converts the changes' dates in place of the shard's own. So a step of the wall clocks changes no lifetime.
+	Lead    cluster.Millis
+	HasLead bool
+}
 
 func (a Author) args(name string, position uint64, rest ...[]byte) command.Args {
-	return append(command.Args{[]byte(name), codec.AppendUints(nil, a.Runner, a.Part, position)}, rest...)
+	author := codec.AppendUints(nil, a.Runner, a.Part, position)
+	if a.HasLead {
+		author = codec.AppendUints(author, codec.Signed(int64(a.Lead)))
+	}
+	return append(command.Args{[]byte(name), author}, rest...)
 }
 
 // SavePlan is a write that stores the follower's own notes. With a position other than zero, it cannot land after a later one.
@@ -291,7 +300,11 @@ func tellPlan(x *command.Request, _ command.Args) error {
 func authored(run func(x *command.Request, reached *uint64, position uint64, args command.Args) error) func(*command.Request, command.Args) error {
 	return func(x *command.Request, args command.Args) error {
 		r := codec.NewReader(args[1])
-		a, position := Author{r.Uint(), r.Uint()}, r.Uint()
+		a, position := Author{Runner: r.Uint(), Part: r.Uint()}, r.Uint()
+		if r.More() {
+			defer func(own cluster.Millis) { x.Lead = own }(x.Lead)
+			x.Lead = cluster.Millis(r.Int())
+		}
 		h, err := x.ShardRow(keyspace.PactName)
 		p := DecodePact(h.Payload)
 		switch {

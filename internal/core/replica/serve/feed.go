@@ -21,6 +21,8 @@ type feeding struct {
 	gathered []gatheredChange
 	// lastEntry is the last entry that has a change.
 	lastEntry uint64
+	// vouched is the Mark of a change that the shard is known to have had: the last that this leader has handed out or looked up.
+	vouched change.Mark
 	trimming
 }
 
@@ -29,6 +31,8 @@ type gatheredChange struct {
 	part *change.Part
 	// owner is set if the change was made under a transaction's locks.
 	owner []byte
+	// lead is the one by which the records have their dates.
+	lead cluster.Millis
 }
 
 // noteCaptured follows addChanges.
@@ -45,7 +49,7 @@ func (l *Leader) noteCaptured(call *eval.Call) {
 	case len(captured.Records) == 0:
 		return
 	}
-	l.feeding.gathered = append(l.feeding.gathered, gatheredChange{Captured: captured, owner: call.Owner})
+	l.feeding.gathered = append(l.feeding.gathered, gatheredChange{Captured: captured, owner: call.Owner, lead: call.Lead})
 	l.batchBytes += len(captured.Records)
 }
 
@@ -85,7 +89,7 @@ func (l *Leader) noteStep(s *wire.Step, was *txns.Txn) {
 		}
 		all := &l.feeding.gathered
 		if n := len(*all); n == 0 || (*all)[n-1].part != nil || !bytes.Equal((*all)[n-1].owner, txns.Owner(s.ID)) {
-			*all = append(*all, gatheredChange{})
+			*all = append(*all, gatheredChange{lead: l.front.lead + l.shard.trails()})
 		}
 		(*all)[len(*all)-1].part = part
 	}
@@ -106,9 +110,8 @@ func (l *Leader) appendFeed() {
 		items.set = append(items.set, c)
 		return true
 	})
-	date := l.front.time + l.front.lead
 	for i := range l.feeding.gathered {
-		l.appendChange(&l.feeding.gathered[i], date, items.set)
+		l.appendChange(&l.feeding.gathered[i], items.set)
 	}
 	items.reset()
 	clear(l.feeding.gathered)
@@ -116,9 +119,12 @@ func (l *Leader) appendFeed() {
 }
 
 // appendChange adds a row of changes to an entry that has set some rows. Its first piece has the Total before it.
-func (l *Leader) appendChange(g *gatheredChange, date cluster.Millis, set []rows.Change) {
+func (l *Leader) appendChange(g *gatheredChange, set []rows.Change) {
 	f := l.tip.Feed
-	c := change.Change{Shard: l.shard.id, Number: f.Offset + f.Last + 1, Index: l.last + 1, Date: date, Part: g.part}
+	c := change.Change{
+		Shard: l.shard.id, Number: f.Offset + f.Last + 1, Index: l.last + 1, Part: g.part,
+		Date: l.front.time - l.shard.trails() + g.lead, Lead: g.lead, HasLead: l.front.host.ClusterFormat() >= cluster.Format9,
+	}
 	var room [96]byte
 	header := c.AppendHeader(codec.AppendUints(room[:0], uint64(f.Total)), g.Len())
 	l.tip.addFeedRow(len(header) + g.Len())

@@ -15,6 +15,11 @@ const pageBytes = eval.LightBytes / 2
 // answerFetch answers a shipper's read, for which a quorum has confirmed the term.
 func (l *Leader) answerFetch(q *request) {
 	l.requests = max(l.requests-1, 0) // it is no load by which shards should be placed
+	l.continueFetch(q)
+}
+
+// continueFetch is answerFetch, also after a look at the change that the shipper has seen.
+func (l *Leader) continueFetch(q *request) {
 	asked, s := change.DecodeFetch(q.Body), l.shard
 	f := s.ledger.Feed
 	page := change.Page{Shard: s.id, Depth: s.depth()}
@@ -24,6 +29,15 @@ func (l *Leader) answerFetch(q *request) {
 	if page.Feed == 0 || asked.Feed != page.Feed || asked.Shard != s.id {
 		l.answerOnceSaved(q, page.AppendHeader(nil), l.lastWrite)
 		return
+	}
+	own, known := l.markAt(asked.Seen)
+	if !known {
+		s.offload(&l.jobs, &markTask{leader: l, request: *q, row: asked.Seen.Number - f.Offset}, eval.Light)
+		return
+	}
+	page.Rewound = own != asked.Seen
+	if page.Rewound {
+		asked.After, asked.Shipped = 0, 0 // which are numbers of the history that is gone
 	}
 	l.noteShipped(asked.Shipped)
 	after := min(max(asked.After, f.Offset)-f.Offset, f.Last)
@@ -63,6 +77,7 @@ type fetchTask struct {
 	// pieces are those of count changes, and size sums them.
 	pieces      [][]byte
 	count, size int
+	lastMark    change.Mark
 	span        rows.Span
 }
 
@@ -77,6 +92,7 @@ func (t *fetchTask) add(row ...[]byte) bool {
 	}
 	_, start := splitFeedRow(row[0])
 	t.pieces = append(append(t.pieces, start), row[1:]...)
+	t.lastMark = change.MarkOf(start)
 	t.count++
 	t.size += size
 	return true
@@ -84,6 +100,9 @@ func (t *fetchTask) add(row ...[]byte) bool {
 
 func (t *fetchTask) answer() {
 	t.page.More = t.first+uint64(t.count) <= t.last
+	if t.count > 0 {
+		t.leader.feeding.vouched = t.lastMark
+	}
 	reply := slices.Grow(t.page.AppendHeader(nil), t.size)
 	for _, piece := range t.pieces {
 		reply = append(reply, piece...)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -28,9 +27,9 @@ var ErrGap = errors.New("the feed has a gap")
 type Reader struct {
 	Place backup.Storage
 	// Since is where to begin, unless the Checkpoint says.
-	Since Since
+	Since When
 	// Until, unless it is zero, ends the reading once every write that was acknowledged before it has been delivered.
-	Until time.Time
+	Until When
 	// Checkpoint is a file for the position, or empty.
 	Checkpoint string
 	// SkipGaps makes a line of a gap, in place of a failure.
@@ -48,6 +47,9 @@ type Reader struct {
 	// at is the position after the batch, and saved the one in the checkpoint.
 	at, saved position
 	batch     batch
+	// last is the feed's last segment when the reading began. now is set if Until is.
+	last *feed.Header
+	now  *backup.Now
 	// base is set while changes may be in the base that the reading began with.
 	base *backup.Manifest
 }
@@ -79,7 +81,7 @@ func (r *Reader) Run(ctx context.Context) error {
 	if err == nil {
 		err = r.follow(ctx)
 	}
-	if err == nil || errors.Is(err, ErrGap) {
+	if err == nil || errors.Is(err, ErrGap) || errors.Is(err, feed.ErrEnded) {
 		return errors.Join(r.flush(ctx), err)
 	}
 	return err
@@ -128,15 +130,16 @@ func (r *Reader) readBase(ctx context.Context) error {
 	r.base = m
 	var lines []byte
 	count := 0
-	prefix := func() string { return fmt.Sprintf("%016d-b%07d", m.Segment, r.at.BaseShard) }
-	visit := func(e command.Entry) error {
+	prefix := func() string { return fmt.Sprintf("%016d-b%07d", m.Tied().Rank, r.at.BaseShard) }
+	started := m.Bookmark(folder, r.at.Leads).Through
+	visit := m.Redating(r.at.Leads, func(e command.Entry) error {
 		if e.IsKey() && r.matches(e.Name) {
-			l := line{op: "key", date: cluster.Millis(m.Started.UnixMilli()), position: fmt.Sprintf("%s-%08d", prefix(), count)}
+			l := line{op: "key", date: started, position: fmt.Sprintf("%s-%08d", prefix(), count)}
 			lines = r.appendEntry(lines, &l, &e)
 		}
 		count++
 		return ctx.Err()
-	}
+	})
 	return backup.EachEntry(ctx, folder, m, r.at.BaseShard, r.options(), visit, func(next int) error {
 		r.add(prefix(), lines)
 		lines, count, r.at.BaseShard = nil, 0, next
@@ -166,22 +169,21 @@ func (r *Reader) baseCopy() backup.Dir { return backup.Dir(r.Checkpoint + ".base
 func (r *Reader) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The next segment is fetched and decoded while the last is rendered and delivered.
-	segments, failed := make(chan *feed.Segment), make(chan error, 1)
-	next := r.at.Segment
-	go func() { failed <- backup.ReadSegments(ctx, r.Place, next, r.options(), segments) }()
+	reading := backup.FeedReading{Place: r.Place, From: r.at.Bookmark, Base: r.base, Written: r.last.Number, Present: true, Options: r.options()}
+	segments, failure := reading.Start(ctx)
 	ticks := time.NewTicker(flushInterval)
 	defer ticks.Stop()
 	for {
 		select {
-		case err := <-failed:
-			return advise(err)
 		case <-ticks.C:
-		case segment := <-segments:
+		case segment, more := <-segments:
+			if !more {
+				return r.explain(ctx, failure())
+			}
 			if err := r.take(segment); err != nil {
 				return err
 			}
-			if segment.End || (!r.Until.IsZero() && int64(segment.Through) >= r.Until.UnixMilli()) {
+			if r.reachesUntil(&segment.Header) {
 				return nil
 			}
 		}
@@ -191,17 +193,32 @@ func (r *Reader) follow(ctx context.Context) error {
 	}
 }
 
-// advise adds what to do about segments that have been pruned.
-func advise(err error) error {
-	if errors.Is(err, feed.ErrPruned) {
-		return fmt.Errorf("%w. Begin again with --since start and no checkpoint, and keep more backups", err)
+// reachesUntil is given each segment in turn.
+func (r *Reader) reachesUntil(h *feed.Header) bool {
+	if r.Until.Now {
+		return r.now.ReachedBy(h)
 	}
-	return err
+	return !r.Until.Time.IsZero() && h.By(r.last.Leads).Through >= r.Until.date()
+}
+
+// explain says what to do when no more segments come.
+func (r *Reader) explain(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, feed.ErrPruned):
+		return fmt.Errorf("%w. Begin again with --since start and no checkpoint, and keep more backups", err)
+	case errors.Is(err, feed.ErrForked):
+		return fmt.Errorf("%w. If its volume is only away, run this again when it is back. Otherwise begin again with --since start and no checkpoint", err)
+	case !errors.Is(err, feed.ErrEnded):
+		return err
+	case feed.IsRemainder(ctx, r.Place), !r.Until.Time.IsZero() && r.last.Through >= r.Until.date():
+		return nil
+	}
+	return fmt.Errorf("%w, and all its lines are delivered. Later writes are not in it: read the place of the new feed, with --since start and a new checkpoint", err)
 }
 
 // take adds a segment's lines to the batch.
-func (r *Reader) take(segment *feed.Segment) error {
-	first := fmt.Sprintf("%016d", segment.Number)
+func (r *Reader) take(segment *backup.Stretch) error {
+	first := fmt.Sprintf("%016d", segment.Rank())
 	gaps := slices.DeleteFunc(segment.Gaps, func(g feed.Gap) bool { return g.Until < r.at.Since })
 	if len(gaps) > 0 && !r.SkipGaps {
 		return fmt.Errorf("%w in segment %d: %v (%d in all there).\nPass --skip-gaps to go on without those changes, "+
@@ -209,12 +226,15 @@ func (r *Reader) take(segment *feed.Segment) error {
 	}
 	skipped := 0
 	for ; r.at.Since != 0 && skipped < len(segment.Steps); skipped++ {
-		if latestOf(segment.Steps[skipped]) >= r.at.Since {
+		if segment.Steps[skipped].Date() >= r.at.Since {
 			r.at.Since = 0
 			break
 		}
 	}
-	chunks, err := r.render(segment, skipped, r.base)
+	if segment.Through > r.at.Since { // which spares a later step of the clocks from making it skip more
+		r.at.Since = 0
+	}
+	chunks, err := r.render(segment, skipped)
 	if err != nil {
 		return fmt.Errorf("segment %d: %w", segment.Number, err)
 	}
@@ -223,16 +243,9 @@ func (r *Reader) take(segment *feed.Segment) error {
 		r.add(first, r.appendGap(nil, fmt.Sprintf("%s-%08d-%08d", first, 0, i), gap))
 	}
 	r.add(first, chunks...)
-	r.at.Segment = segment.Number + 1
-	if r.base != nil && !r.base.MayOverlapAfter(&segment.Header) {
-		r.base, r.at.Base, r.at.BaseShard = nil, "", 0
+	r.at.Bookmark = segment.After
+	if r.at.Base == "" {
+		r.at.BaseShard = 0
 	}
 	return nil
-}
-
-func latestOf(step feed.Step) (latest cluster.Millis) {
-	for i := range step {
-		latest = max(latest, step[i].Date)
-	}
-	return latest
 }

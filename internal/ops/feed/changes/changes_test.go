@@ -65,7 +65,7 @@ func (s *source) cut(gaps ...feed.Gap) {
 // read returns the lines of a reader that goes up to the last segment.
 func (s *source) read(edit func(*Reader)) (lines []string, err error) {
 	var out bytes.Buffer
-	r := &Reader{Place: s.place, Since: Since{Time: time.UnixMilli(1001)}, Until: time.UnixMilli(int64(s.now)), Deliver: ToWriter(&out), Tell: func(string) {}}
+	r := &Reader{Place: s.place, Since: When{Time: time.UnixMilli(1001)}, Until: When{Time: time.UnixMilli(int64(s.now))}, Deliver: ToWriter(&out), Tell: func(string) {}}
 	edit(r)
 	err = r.Run(s.Context())
 	return slices.Collect(strings.Lines(out.String())), err
@@ -172,8 +172,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 		"ends with a backslash": func(r *Reader) { r.Match = []string{`a\`} },
 		"there is no feed":      func(r *Reader) { r.Place = backup.Dir(other) },
 		"does not go back to":   func(r *Reader) { r.Since.Time = time.UnixMilli(1000) },
-		"say where to begin":    func(r *Reader) { r.Since = Since{} },
-		"no whole base yet":     func(r *Reader) { r.Since = Since{Start: true} },
+		"is yet to come":        func(r *Reader) { r.Since.Time = time.Date(2999, 1, 1, 0, 0, 0, 0, time.UTC) },
+		"say where to begin":    func(r *Reader) { r.Since = When{} },
+		"no whole base yet":     func(r *Reader) { r.Since = When{Start: true} },
 		"is no checkpoint":      func(r *Reader) { r.Checkpoint = filepath.Join(string(s.place), "feed", "id") },
 	} {
 		lines, err := s.read(func(r *Reader) {
@@ -185,9 +186,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("want %q, got %q and %v", want, lines, err)
 		}
 	}
-	for _, text := range []string{"yesterday", "2027-01-10", "2027-01-10T05:06:00", "2999-01-01T00:00:00Z"} {
-		if _, err := ParseSince(text, time.Now()); err == nil {
-			t.Errorf("%s is taken for a time that has come", text)
+	for _, text := range []string{"yesterday", "2027-01-10", "2027-01-10T05:06:00", "1960-01-01T00:00:00Z"} {
+		if _, err := ParseSince(text); err == nil {
+			t.Errorf("%s is taken for a time", text)
 		}
 	}
 }
@@ -215,12 +216,39 @@ func BenchmarkLines(b *testing.B) {
 	const changes = 10_000
 	entry := command.Entry{Kind: command.StringEntry, Name: []byte("cart:1"), Values: command.Args{bytes.Repeat([]byte(`{"item":123456,"note":"no onions"},`), 30)}}
 	record := change.AppendRecord(nil, &change.Record{Kind: change.Entire, Type: 1, Key: entry.Name, Body: entry.Append(nil)})
-	segment := &feed.Segment{Steps: slices.Repeat([]feed.Step{{{Records: record}}}, changes)}
+	segment := &backup.Stretch{Segment: feed.Segment{Steps: slices.Repeat([]feed.Step{{{Records: record}}}, changes)}}
 	for b.Loop() {
-		chunks, err := new(Reader).render(segment, 0, nil)
+		chunks, err := new(Reader).render(segment, 0)
 		if err = errors.Join(err, ToWriter(io.Discard)(b.Context(), "", chunks)); err != nil {
 			b.Fatal(err)
 		}
 	}
 	b.ReportMetric(float64(b.N*changes)/b.Elapsed().Seconds(), "changes/s")
+}
+
+func TestAReaderFailsAtTheEndOfTheFeedAndAgainFromThere(t *testing.T) {
+	s := newSource(t)
+	s.do("set", "a", "1")
+	s.must(s.chain.Write(t.Context(), &feed.Segment{Header: feed.Header{Through: s.now, Latest: s.now, End: true}, Steps: s.steps}))
+	for _, want := range []string{"a", ""} {
+		keys, err := s.keys(func(r *Reader) { r.Checkpoint, r.Until = s.checkpoint, When{Now: true} })
+		if !errors.Is(err, feed.ErrEnded) || keys != want {
+			t.Fatalf("got %q, %v", keys, err)
+		}
+	}
+	if keys, err := s.keys(func(*Reader) {}); err != nil || keys != "a" {
+		t.Errorf("up to a time before the end it has %q, %v", keys, err)
+	}
+}
+
+func TestALineHasItsSegmentsSerialAndItsTransactionsFirstDate(t *testing.T) {
+	s := newSource(t)
+	s.do("set", "a", "1")
+	s.do("set", "b", "1")
+	header := feed.Header{Through: s.now, Latest: s.now, Serial: 1_800_000_000_000}
+	s.must(s.chain.Write(t.Context(), &feed.Segment{Header: header, Steps: []feed.Step{slices.Concat(s.steps...)}}))
+	lines, err := s.read(func(*Reader) {})
+	if err != nil || len(lines) != 2 || !strings.Contains(lines[1], `"ts_ms":2000,`) || !strings.Contains(lines[1], `"position":"0001800000000000-00000001-00000001"`) {
+		t.Errorf("got %q, %v", lines, err)
+	}
 }

@@ -80,8 +80,8 @@ type line struct {
 	start int
 }
 
-// render returns the lines of a segment's steps from one on, in order. It leaves out the changes that a base has, unless that is nil.
-func (r *Reader) render(segment *feed.Segment, from int, base *backup.Manifest) ([][]byte, error) {
+// render returns the lines of a segment's steps from one on, in order. It leaves out the changes that the reading's base has.
+func (r *Reader) render(segment *backup.Stretch, from int) ([][]byte, error) {
 	steps := segment.Steps[from:]
 	chunks := make([][]byte, (len(steps)+stepsPerChunk-1)/stepsPerChunk)
 	var rendering errgroup.Group
@@ -94,7 +94,7 @@ func (r *Reader) render(segment *feed.Segment, from int, base *backup.Manifest) 
 			}
 			for n := 0; n < len(some) && err == nil; n++ {
 				// Gaps come before the first step.
-				chunks[i], err = r.appendStep(chunks[i], segment.Number, 1+from+i*stepsPerChunk+n, some[n], base)
+				chunks[i], err = r.appendStep(chunks[i], segment, 1+from+i*stepsPerChunk+n, some[n])
 			}
 			return err
 		})
@@ -112,14 +112,14 @@ func sizeOf(steps []feed.Step) (size int) {
 	return size
 }
 
-func (r *Reader) appendStep(dst []byte, segment uint64, number int, step feed.Step, base *backup.Manifest) ([]byte, error) {
+func (r *Reader) appendStep(dst []byte, segment *backup.Stretch, number int, step feed.Step) ([]byte, error) {
 	var records []change.Record
 	for i := range step {
 		c := &step[i]
 		err := c.EachRecord(func(record *change.Record) error {
 			kind := command.EntryKind(record.Type)
 			isKey := record.Kind != change.Lost && kind != command.TokenEntry && kind != command.ScriptEntry
-			if isKey && (base == nil || !base.Has(c, record.Hash)) {
+			if isKey && !segment.InBase(c, record.Hash) {
 				records = append(records, *record)
 			}
 			return nil
@@ -128,8 +128,8 @@ func (r *Reader) appendStep(dst []byte, segment uint64, number int, step feed.St
 			return nil, err
 		}
 	}
-	request := appendPadded(append(appendPadded(make([]byte, 0, 40), segment, 16), '-'), uint64(number), 8)
-	l := line{date: latestOf(step)}
+	request := appendPadded(append(appendPadded(make([]byte, 0, 40), segment.Rank(), 16), '-'), uint64(number), 8)
+	l := line{date: step.Date()}
 	if len(records) > 1 {
 		l.txn = string(request)
 	}

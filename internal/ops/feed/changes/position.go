@@ -16,50 +16,56 @@ import (
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
-// Since is where a reading begins. The zero value says nothing.
-type Since struct {
-	// Start begins with the keys of the newest base. Otherwise it begins at Time.
-	Start bool
-	Time  time.Time
-	// Now means that Time is when the command was given.
-	Now bool
+// When is a value of --since or --until. The zero value says nothing.
+type When struct {
+	// Start is the keys of the newest base, and Now is when the command was given.
+	Start, Now bool
+	// Time is by the cluster's clock.
+	Time time.Time
 }
 
-// ParseSince reads "now", "start" or a time that has come.
-func ParseSince(text string, now time.Time) (Since, error) {
-	if text == "" || text == "start" {
-		return Since{Start: text != ""}, nil
+func (w When) date() cluster.Millis { return cluster.Millis(w.Time.UnixMilli()) }
+
+// ParseSince reads "start", or what ParseUntil does.
+func ParseSince(text string) (When, error) {
+	if text == "start" {
+		return When{Start: true}, nil
 	}
-	at, err := ParseTime(text, now)
-	if err == nil && at.After(now.Add(time.Minute)) {
-		err = fmt.Errorf("%s is yet to come: it is now %s", text, now.UTC().Format(time.RFC3339))
-	}
-	return Since{Time: at, Now: text == "now"}, err
+	return ParseUntil(text)
 }
 
-// ParseTime reads "now", or a time in RFC 3339.
-func ParseTime(text string, now time.Time) (time.Time, error) {
-	if text == "now" {
-		return now, nil
+// ParseUntil reads nothing, "now", or a time in RFC 3339.
+func ParseUntil(text string) (When, error) {
+	if text == "" || text == "now" {
+		return When{Now: text != ""}, nil
 	}
 	at, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return at, fmt.Errorf("%.60q is no time: write it with its zone, as in %s", text, now.UTC().Format(time.RFC3339))
+	switch {
+	case err != nil:
+		return When{}, fmt.Errorf("%.60q is no time: write it with its zone, as in %s", text, time.Now().UTC().Format(time.RFC3339))
+	case at.UnixMilli() <= 0:
+		return When{}, errors.New("no feed is that old")
 	}
-	return at, nil
+	return When{Time: at}, nil
 }
 
 // position is what a checkpoint holds.
 type position struct {
 	// Feed is the id of the feed, in hex.
 	Feed string `json:"feed"`
-	// Segment is the next to be read.
-	Segment uint64 `json:"segment"`
+	backup.Bookmark
 	// Since, unless it is zero, says that no change with that date or a later one has come yet. Earlier ones are passed over.
 	Since cluster.Millis `json:"since_ms,omitempty"`
-	// Base is the folder of the base that the reading began with, and BaseShard counts its shards that have been read.
-	Base      string `json:"base,omitempty"`
-	BaseShard int    `json:"base_shard,omitempty"`
+	// BaseShard counts the shards of the bookmark's base that have been read.
+	BaseShard int `json:"base_shard,omitempty"`
+}
+
+// stored returns the position as a file has it. Below cluster format 9, that is only what release 0.10 reads.
+func (p position) stored() position {
+	if p.Leads == nil {
+		p.Bookmark = backup.Bookmark{Segment: p.Segment, Base: p.Base}
+	}
+	return p
 }
 
 // begin finds the position, and saves it at once. So "now" means the same after a crash.
@@ -74,17 +80,25 @@ func (r *Reader) begin(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", r.Place, err)
 	}
 	found, err := r.load()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	r.last, err = backup.LastSegment(ctx, r.Place, r.options())
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.Place, err)
+	}
+	r.now = backup.NowAfter(r.last)
+	switch {
 	case found && r.at.Feed != id:
 		return fmt.Errorf("the checkpoint %s is of another feed than the one in %s", r.Checkpoint, r.Place)
 	case found:
-		return r.patiently(ctx, func() error { return r.checkReached(ctx) })
-	case r.Since == Since{}:
+		return r.resume(ctx)
+	case r.Since == When{}:
 		return errors.New("say where to begin, with --since now, --since start or --since TIME")
 	case r.Since.Start:
 		err = r.findBase(ctx)
+	case r.Since.Now:
+		err = r.findNow(ctx)
 	default:
 		err = r.patiently(ctx, func() error { return r.findTime(ctx) })
 	}
@@ -95,40 +109,50 @@ func (r *Reader) begin(ctx context.Context) error {
 	return r.save(ctx)
 }
 
-// checkReached fails unless the feed can go on from the checkpoint.
-func (r *Reader) checkReached(ctx context.Context) error {
-	first, err := feed.First(ctx, r.Place)
-	if err != nil || r.at.Segment == first {
-		return err
+// resume fails unless the feed goes on from the checkpoint.
+func (r *Reader) resume(ctx context.Context) error {
+	if err := r.at.Check(ctx, r.Place, r.options()); err != nil {
+		return r.explain(ctx, err)
 	}
-	if r.at.Segment < first {
-		return advise(feed.CheckNotMissing(ctx, r.Place, r.at.Segment))
+	if r.last.Leads != nil {
+		step, _ := r.at.Leads.StepsTo(r.last.Leads)
+		if r.at.Since != 0 {
+			r.at.Since += step
+		}
+		r.at.Through, r.at.Leads = r.at.Through+step, r.last.Leads
 	}
-	_, err = feed.At(r.Place, r.at.Segment-1).ReadHeader(ctx)
-	if errors.Is(err, feed.ErrNotYet) {
-		return fmt.Errorf("the checkpoint is after segment %d, which %s does not have", r.at.Segment-1, r.Place)
-	}
+	return nil
+}
+
+// findNow begins after the last segment. The next may have changes from just before the command.
+func (r *Reader) findNow(ctx context.Context) error {
+	chain := feed.At(r.Place, r.last.Number+1)
+	err := r.patiently(ctx, func() error { return chain.Check(ctx) })
+	r.at.Bookmark = backup.Bookmark{Segment: chain.Next(), Digest: chain.Digest(), Leads: r.last.Leads}
 	return err
 }
 
 func (r *Reader) findBase(ctx context.Context) error {
 	m, folder, err := backup.NewestBase(ctx, r.Place, r.options())
 	if err == nil && m == nil && feed.IsRemainder(ctx, r.Place) {
-		r.at.Segment = 1
+		r.at.Segment, r.at.Leads = 1, r.last.Leads
 		return nil
 	}
 	if err == nil && m == nil {
 		err = errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun: try again when that is done")
 	}
 	if err == nil {
-		r.at.Base, r.at.Segment = backup.FolderName(folder), m.Segment+1
+		r.at.Bookmark = m.Bookmark(folder, r.last.Leads)
 	}
 	return err
 }
 
 func (r *Reader) findTime(ctx context.Context) error {
-	since := cluster.Millis(r.Since.Time.UnixMilli())
-	number, err := feed.Search(ctx, r.Place, func(h *feed.Header) bool { return h.Latest >= since })
+	since, leads := r.Since.date(), r.last.Leads
+	if since > r.last.Latest.Add(time.Minute) && time.Until(r.Since.Time) > time.Minute { // neither a late feed nor a wrong clock alone refuses a time
+		return fmt.Errorf("%s is yet to come: the feed has reached %s", feed.Date(since), feed.Date(r.last.Latest))
+	}
+	number, err := feed.Search(ctx, r.Place, func(h *feed.Header) bool { return h.By(leads).Latest >= since })
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.Place, err)
 	}
@@ -136,15 +160,17 @@ func (r *Reader) findTime(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if number <= first && !r.Since.Now {
+	if number <= first {
 		h, err := feed.At(r.Place, first).ReadHeader(ctx)
 		if err != nil {
 			return err
 		}
-		return fmt.Errorf("the feed does not go back to %s: it has every change from %s on", feed.Date(since), feed.Date(h.Latest+1))
+		return fmt.Errorf("the feed does not go back to %s: it has every change from %s on", feed.Date(since), feed.Date(h.By(leads).Latest+1))
 	}
-	r.at.Segment, r.at.Since = max(number, first+1), since
-	return nil
+	chain := feed.At(r.Place, number)
+	err = chain.Check(ctx)
+	r.at.Bookmark, r.at.Since = backup.Bookmark{Segment: number, Digest: chain.Digest(), Leads: leads}, since
+	return err
 }
 
 func (r *Reader) load() (found bool, err error) {
@@ -173,7 +199,7 @@ func (r *Reader) save(ctx context.Context) error {
 	if r.Checkpoint == "" || r.saved == r.at {
 		return nil
 	}
-	text, err := json.Marshal(r.at)
+	text, err := json.Marshal(r.at.stored())
 	if err == nil && r.saved.Feed == "" { // an earlier reading may have left its own base there
 		err = backup.ForgetCopy(ctx, r.baseCopy())
 	}

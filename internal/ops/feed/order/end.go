@@ -3,7 +3,6 @@ package order
 import (
 	"slices"
 
-	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -21,11 +20,10 @@ func (s *Sequencer) Drained(shutAt uint64) bool {
 
 // Sequel returns the first segment of another feed, which goes on where Resume has left this one.
 func (s *Sequencer) Sequel() feed.Header {
-	h := feed.Header{Cluster: s.last.Cluster, Through: s.last.Through, Latest: s.last.Latest, CursorsIn: 1, Cursors: map[cluster.ShardID]feed.Cursor{}}
+	h := s.last.Successor()
+	h.CursorsIn, h.GapIn = 1, 0
 	for _, sh := range s.shards {
-		if sh.released != 0 {
-			h.Cursors[sh.id] = sh.cursor()
-		}
+		sh.addCursor(&h)
 	}
 	return h
 }

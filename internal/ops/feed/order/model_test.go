@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
 )
@@ -17,6 +19,7 @@ import (
 const (
 	testFeed = 7
 	accounts = 32
+	hour     = 3_600_000
 )
 
 // model is shards that move money between accounts, and a shipper of theirs. It has no time: any step may come at any moment.
@@ -36,12 +39,16 @@ type model struct {
 	chain     *feed.Chain
 	budget    int
 	asks      []Ask
-	now       cluster.Millis
+	// now is the shards' running time, and lead what their date is ahead of that.
+	now, lead cluster.Millis
 
 	// These are what the segments have shown.
 	seenBalance, seenVersion [accounts]int
 	gaps                     []feed.Gap
 	ahead                    int
+	// through is in running time.
+	through cluster.Millis
+	serial  uint64
 }
 
 type modelShard struct {
@@ -76,9 +83,18 @@ func newModel(t *testing.T, seed uint64) *model {
 		m.shards[id] = &modelShard{id: id, start: 1 << 16, trimmed: 1 << 16, index: 1}
 	}
 	m.budget = []int{1, 2000, 1 << 20}[seed%3]
+	m.now = 100 * hour
 	m.restart()
 	m.drain()
 	return m
+}
+
+func (m *model) mono() time.Duration { return m.now.Sub(0) }
+
+// poll begins a round.
+func (m *model) poll() {
+	m.sequencer.SetClock(0, clock.Reading{Date: m.now + m.lead, Lead: m.lead, HasLead: true}, m.mono())
+	m.sequencer.Poll()
 }
 
 func (m *model) shardAt(hash uint64) *modelShard {
@@ -99,7 +115,7 @@ func (m *model) log(s *modelShard, part *change.Part, account, amount int) {
 	if part != nil {
 		s.index = max(s.index, part.LockedAt+1) // its locks are saved before it commits
 	}
-	s.changes = append(s.changes, change.Change{Shard: s.id, Number: s.last() + 1, Index: s.index, Date: m.now, Part: part, Records: change.AppendRecord(nil, &record)})
+	s.changes = append(s.changes, change.Change{Shard: s.id, Number: s.last() + 1, Index: s.index, Date: m.now + m.lead, Lead: m.lead, HasLead: true, Part: part, Records: change.AppendRecord(nil, &record)})
 }
 
 func (m *model) begin() {
@@ -164,6 +180,11 @@ func (m *model) answer() {
 	ask := m.asks[at]
 	m.asks = slices.Delete(m.asks, at, at+1)
 	s := m.shardAt(ask.Hash)
+	seen := ask.Seen.Number
+	rewound := s.id == ask.Shard && seen > s.trimmed && (seen > s.last() || s.changes[seen-s.trimmed-1].Mark() != ask.Seen)
+	if rewound || s.id != ask.Shard {
+		ask.After, ask.Shipped = 0, 0
+	}
 	if ask.Shipped > s.trimmed {
 		s.changes, s.trimmed = s.changes[ask.Shipped-s.trimmed:], ask.Shipped
 	}
@@ -172,9 +193,9 @@ func (m *model) answer() {
 	n := min(len(rest), 1+m.random.IntN(8))
 	page := change.Page{
 		Feed: testFeed, Shard: s.id, Depth: s.depth, From: from, Newborn: s.bornAfter != 0 && from == s.start, BornAfter: s.bornAfter,
-		More: n < len(rest), Prepared: slices.Clone(s.prepared), Changes: slices.Clone(rest[:n]),
+		More: n < len(rest), Prepared: slices.Clone(s.prepared), Changes: slices.Clone(rest[:n]), Rewound: rewound,
 	}
-	if err := m.sequencer.Take(&ask, &page, m.now); err != nil {
+	if err := m.sequencer.Take(&ask, &page, m.mono()); err != nil {
 		m.Fatal(err)
 	}
 }
@@ -190,12 +211,12 @@ func (m *model) restart() {
 
 // cut makes a segment. Unless the shipper dies first, it is stored and checked.
 func (m *model) cut(dies bool) {
-	segment := m.sequencer.Cut(m.now)
+	segment := m.sequencer.Cut(m.mono())
 	if segment == nil {
 		return
 	}
 	if dies && m.random.IntN(2) == 0 {
-		m.asks = append(m.asks, m.sequencer.Asks(m.now)...)
+		m.asks = append(m.asks, m.sequencer.Asks(m.mono())...)
 		for len(m.asks) > 0 {
 			m.answer()
 		}
@@ -220,8 +241,17 @@ func (m *model) check(segment *feed.Segment) {
 	for _, c := range segment.Cursors {
 		m.ahead += len(c.Ahead)
 	}
+	through := m.through
+	m.through = segment.Through - segment.Leads.Cells[0]
+	if m.through < through || m.through > m.now || segment.Serial <= m.serial {
+		m.Fatalf("misdated: at %d, a segment through %d follows one through %d, and the serial %d follows %d", m.now, m.through, through, segment.Serial, m.serial)
+	}
+	m.serial = segment.Serial
 	for _, step := range segment.Steps {
 		for _, c := range step {
+			if c.Date-c.Lead < through && m.gaps == nil {
+				m.Fatalf("misdated: a change of %d comes after a segment through %d", c.Date-c.Lead, through)
+			}
 			_ = c.EachRecord(func(r *change.Record) error {
 				in, account := codec.NewReader(r.Body), r.Hash>>59
 				version := int(in.Uint())
@@ -258,11 +288,13 @@ func (m *model) step() {
 	case n < 850:
 		m.answer()
 	case n < 950:
-		m.asks = append(m.asks, m.sequencer.Asks(m.now)...)
+		m.asks = append(m.asks, m.sequencer.Asks(m.mono())...)
 	case n < 975:
-		m.sequencer.Poll()
+		m.poll()
 	case n < 992:
 		m.cut(m.random.IntN(8) == 0)
+	case n < 994:
+		m.lead = cluster.Millis(m.random.IntN(3)-1) * hour
 	default:
 		m.split(m.shardAt(m.random.Uint64()))
 	}
@@ -278,8 +310,8 @@ func (m *model) drain() {
 	m.open = nil
 	for idle := 0; idle < 10; idle++ {
 		m.now++
-		m.sequencer.Poll()
-		for m.asks = append(m.asks, m.sequencer.Asks(m.now)...); len(m.asks) > 0; m.asks = append(m.asks, m.sequencer.Asks(m.now)...) {
+		m.poll()
+		for m.asks = append(m.asks, m.sequencer.Asks(m.mono())...); len(m.asks) > 0; m.asks = append(m.asks, m.sequencer.Asks(m.mono())...) {
 			m.answer()
 		}
 		if m.sequencer.HasNews() {
@@ -301,7 +333,7 @@ func TestEveryPrefixIsWholeAndInOrder(t *testing.T) {
 			if m.gaps != nil {
 				t.Fatalf("a gap without a cause: %v", m.gaps)
 			}
-			if m.seenVersion != m.version || m.sequencer.Last().Through != m.now {
+			if m.seenVersion != m.version || m.through != m.now {
 				t.Fatalf("stuck: through %d at %d, with the changes %v of %v", m.sequencer.Last().Through, m.now, m.seenVersion, m.version)
 			}
 			ahead += m.ahead
@@ -331,7 +363,7 @@ func TestDroppedChangesAreAGapAndHoldNothingUp(t *testing.T) {
 		if len(m.gaps) == 0 || m.gaps[0].Hashes != m.spec.Hashes(s.id, 0) || m.gaps[0].Why != whyLeap {
 			t.Fatalf("silent: the gaps are %v", m.gaps)
 		}
-		if m.seenVersion[0]+m.seenVersion[accounts-1] != 1 || m.sequencer.Last().Through != m.now {
+		if m.seenVersion[0]+m.seenVersion[accounts-1] != 1 || m.through != m.now {
 			t.Fatalf("stuck: the other part has not come, and the feed is through %d at %d", m.sequencer.Last().Through, m.now)
 		}
 	}
@@ -354,10 +386,10 @@ func TestASilentShardHoldsOthersUpOnlyForThePatience(t *testing.T) {
 	began := m.now
 	for m.gaps == nil && m.now.Sub(began) < 2*Patience {
 		m.now += 1000
-		m.sequencer.Poll()
-		for _, ask := range m.sequencer.Asks(m.now) {
+		m.poll()
+		for _, ask := range m.sequencer.Asks(m.mono()) {
 			if ask.Shard == silent.id {
-				m.sequencer.Failed(&ask, m.now)
+				m.sequencer.Failed(&ask, m.mono())
 			} else {
 				m.asks = append(m.asks, ask)
 				m.answer()
@@ -372,5 +404,55 @@ func TestASilentShardHoldsOthersUpOnlyForThePatience(t *testing.T) {
 	m.drain()
 	if m.seenVersion != m.version || len(m.gaps) != 1 {
 		t.Fatalf("once the shard is back, the changes are %v of %v, and the gaps %v", m.seenVersion, m.version, m.gaps)
+	}
+}
+
+// rewind takes a shard back to before its last changes, which have been shipped, and gives it so many others.
+func (m *model) rewind(s *modelShard, others int) {
+	image := *s
+	image.changes = slices.Clone(s.changes)
+	for range 3 {
+		m.log(s, nil, 0, 0)
+	}
+	m.drain()
+	*s = image
+	m.now++
+	for range others {
+		m.log(s, nil, 0, 0)
+	}
+}
+
+func TestAShardThatGoesBackMakesOneGapWhateverItsNumbersHaveReached(t *testing.T) {
+	for others := range 20 {
+		for _, restarts := range []bool{false, true} {
+			m := newModel(t, uint64(others))
+			m.rewind(m.shards[0], others)
+			if restarts {
+				m.restart()
+			}
+			m.drain()
+			m.restart()
+			m.drain()
+			if len(m.gaps) != 1 || m.gaps[0].Why != WhyRewound || (others > 0 && m.seenVersion != m.version) {
+				t.Fatalf("silent: after %d other changes, the gaps are %v, and the feed has change %d of %d", others, m.gaps, m.seenVersion[0], m.version[0])
+			}
+		}
+	}
+}
+
+func TestASplitThatIsUndoneMakesOneGap(t *testing.T) {
+	m := newModel(t, 2)
+	parent := m.shards[0]
+	m.split(parent)
+	child := m.shards[m.spec.Child(0, 0)]
+	m.log(child, nil, 7, 0)
+	m.drain()
+	delete(m.shards, child.id)
+	parent.depth = 0
+	m.drain()
+	m.restart()
+	m.drain()
+	if len(m.gaps) != 1 || !m.gaps[0].Hashes.Has(hashOf(7)) {
+		t.Fatalf("silent: the gaps are %v", m.gaps)
 	}
 }

@@ -2,11 +2,14 @@
 // every prefix has whole transactions. It reads no clock, and only Resume does I/O. docs/replication.md has the argument.
 //
 //	for {
+//		s.SetClock(cell, reading, at)  // once a round, for each founded cell
 //		s.Poll()                       // once a round
 //		for ask := range s.Asks(now) { // send it, and give its page to s.Take, or call s.Failed
 //		}
 //		segment := s.Cut(now)          // write it, and then call s.Stored
 //	}
+//
+// All its dates are the cluster's. A now is on the caller's monotonic clock, and serves only for durations.
 package order
 
 import (
@@ -18,6 +21,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/fifo"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -43,10 +47,11 @@ var (
 
 // The reasons for gaps.
 const (
-	WhyBegun  = "the feed begins here"
-	whyLeap   = "a shard was recovered, or had dropped changes that were not shipped in time, or its feed was off"
-	whyNoPart = "a shard lacks its part of a transaction"
-	WhySilent = "a shard did not answer, and others have their parts of its transactions"
+	WhyBegun   = "the feed begins here"
+	whyLeap    = "a shard was recovered, or had dropped changes that were not shipped in time, or its feed was off"
+	WhyRewound = "a shard has gone back to an earlier state, as when it starts from snapshots"
+	whyNoPart  = "a shard lacks its part of a transaction"
+	WhySilent  = "a shard did not answer, and others have their parts of its transactions"
 )
 
 // Sequencer is one shipper's state. After an error of the place that leaves it unsure what is stored, it is replaced.
@@ -55,6 +60,8 @@ type Sequencer struct {
 	id   change.FeedID
 	// budget bounds the bytes that wait for other changes, and again those that wait to be cut.
 	budget int
+	// cells has the latest reading of each founded cell's clock.
+	cells []cellClock
 
 	shards []*shard
 	byID   map[cluster.ShardID]*shard
@@ -80,6 +87,8 @@ type shard struct {
 	// These are Numbers of changes. It has been asked for those up to fetched, and has released all up to released.
 	// The last segment that was cut has those up to cut, and the place those up to shipped. All are zero until a page has come.
 	fetched, released, cut, shipped uint64
+	// seen is the latest change that has been fetched, and emitted the latest that has been released.
+	seen, emitted change.Mark
 	// ahead has later changes that an earlier shipper has released.
 	ahead []uint64
 	// queue has what has been fetched after released, and unready the parts in it that wait for earlier changes, by their LockedAt.
@@ -99,9 +108,12 @@ type shard struct {
 	// provenAt is the clock of the last fetch that brought all that the shard had. prepared had locks then.
 	provenAt uint64
 	prepared []wire.TxnID
-	// All writes that it acknowledged before through have been fetched. It has failed to answer since silentSince, unless that is zero.
-	through, silentSince cluster.Millis
-	backlog              int64
+	// All writes that it acknowledged before through have been fetched.
+	through clock.Reading
+	// silent means that it has failed to answer since silentSince.
+	silent      bool
+	silentSince time.Duration
+	backlog     int64
 	// gapAt is the clock of its last gap, or zero if a base has made up for that.
 	gapAt uint64
 	// leapt means that its cursor has moved other than by a change, since the last cut.
@@ -111,7 +123,7 @@ type shard struct {
 // New returns a Sequencer for a feed that has no segment yet. Resume takes it further.
 func New(spec cluster.Spec, id change.FeedID, budget int) *Sequencer {
 	s := &Sequencer{
-		spec: spec, id: id, budget: budget, clock: 1,
+		spec: spec, id: id, budget: budget, clock: 1, cells: make([]cellClock, max(spec.Cells, 1)),
 		byID: map[cluster.ShardID]*shard{}, txns: map[wire.TxnID]*txn{}, torn: map[wire.TxnID]uint64{},
 	}
 	s.last.Cluster = spec.ID
@@ -125,7 +137,7 @@ func New(spec cluster.Spec, id change.FeedID, budget int) *Sequencer {
 func (s *Sequencer) shard(id cluster.ShardID) *shard {
 	sh := s.byID[id]
 	if sh == nil {
-		sh = &shard{id: id, through: s.last.Through}
+		sh = &shard{id: id}
 		s.byID[id], s.shards = sh, append(s.shards, sh)
 		s.makeDue(sh)
 	}
@@ -167,7 +179,9 @@ type Ask struct {
 	Hash uint64
 
 	clock uint64
-	sent  cluster.Millis
+	// sent is the caller's now, and after is a date that had passed by then.
+	sent  time.Duration
+	after clock.Reading
 	kind  int
 }
 
@@ -175,13 +189,13 @@ type Ask struct {
 func (a *Ask) CatchingUp() bool { return a.kind == 1 }
 
 // Asks returns those to be sent now.
-func (s *Sequencer) Asks(now cluster.Millis) []Ask { return s.SomeAsks(now, maxAsks) }
+func (s *Sequencer) Asks(now time.Duration) []Ask { return s.SomeAsks(now, maxAsks) }
 
 // Shards counts those that it knows of.
 func (s *Sequencer) Shards() int { return len(s.shards) }
 
 // SomeAsks is Asks with a bound on those to shards that are not catching up.
-func (s *Sequencer) SomeAsks(now cluster.Millis, bound int) (asks []Ask) {
+func (s *Sequencer) SomeAsks(now time.Duration, bound int) (asks []Ask) {
 	for kind, most := range [...]int{min(maxAsks, s.asking[0]+bound), maxCatchingUp} {
 		for len(s.due[kind]) > 0 && s.asking[kind] < most && (s.readyBytes < s.budget || s.last.Number == 0) {
 			sh := s.due[kind][0]
@@ -192,8 +206,8 @@ func (s *Sequencer) SomeAsks(now cluster.Millis, bound int) (asks []Ask) {
 			s.clock++
 			s.asking[kind]++
 			sh.inFlight = true
-			fetch := change.Fetch{Feed: s.id, Shard: sh.id, After: sh.fetched, Shipped: sh.shipped}
-			asks = append(asks, Ask{Fetch: fetch, Hash: s.hashes(sh).First, clock: s.clock, sent: now, kind: kind})
+			fetch := change.Fetch{Feed: s.id, Shard: sh.id, After: sh.fetched, Shipped: sh.shipped, Seen: sh.seen}
+			asks = append(asks, Ask{Fetch: fetch, Hash: s.hashes(sh).First, clock: s.clock, sent: now, after: s.cellOf(sh).Reading, kind: kind})
 		}
 	}
 	return asks
@@ -223,26 +237,31 @@ func (s *Sequencer) end(a *Ask) *shard {
 }
 
 // Failed ends a fetch that got no page. The shard is asked again in the next round.
-func (s *Sequencer) Failed(a *Ask, now cluster.Millis) {
+func (s *Sequencer) Failed(a *Ask, now time.Duration) {
 	sh := s.end(a)
-	if sh.silentSince == 0 {
-		sh.silentSince = a.sent
+	if !sh.silent {
+		sh.silent, sh.silentSince = true, a.sent
 	}
-	if now.Sub(sh.silentSince) >= Patience {
+	if now-sh.silentSince >= Patience {
 		s.giveUpParts(sh, now)
 		s.release()
 	}
 }
 
 // Take ends a fetch with its page, which it keeps.
-func (s *Sequencer) Take(a *Ask, p *change.Page, now cluster.Millis) error {
+func (s *Sequencer) Take(a *Ask, p *change.Page, now time.Duration) error {
 	sh := s.end(a)
-	sh.silentSince = 0
+	sh.silent = false
 	switch {
 	case p.Shard != sh.id && sh.listedAt >= a.clock: // it has been split off since
 		s.makeDue(sh)
 		return nil
 	case p.Shard != sh.id:
+		if sh.seen.Number != 0 { // its changes went with its split
+			s.nameGap(sh, WhyRewound, now)
+			sh.seen = change.Mark{}
+			sh.queue = append(sh.queue, &item{kind: leap, Change: change.Change{Number: sh.fetched}})
+		}
 		sh.absent, sh.more, sh.provenAt, sh.prepared, sh.backlog = true, false, a.clock, nil, 0
 	case p.Feed == 0:
 		s.listChildren(sh, p.Depth)
@@ -254,9 +273,9 @@ func (s *Sequencer) Take(a *Ask, p *change.Page, now cluster.Millis) error {
 		s.takeChanges(sh, p, now)
 		sh.absent, sh.more, sh.backlog = false, p.More, p.Backlog
 		if !p.More {
-			sh.provenAt, sh.prepared, sh.through = a.clock, p.Prepared, a.sent
+			sh.provenAt, sh.prepared, sh.through = a.clock, p.Prepared, a.after
 		} else if n := len(p.Changes); n > 0 {
-			sh.through = max(sh.through, min(p.Changes[n-1].Date, a.sent))
+			s.catchUp(sh, &p.Changes[n-1], a.after)
 		}
 	}
 	s.dropMissingParts(sh, now)
@@ -279,7 +298,7 @@ func (s *Sequencer) listChildren(parent *shard, depth cluster.Depth) {
 	}
 }
 
-func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now cluster.Millis) {
+func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now time.Duration) {
 	if p.BornAfter != sh.bornAfter && p.BornAfter != 0 {
 		parent := s.shard(s.spec.Parent(sh.id))
 		parent.neededUpTo = max(parent.neededUpTo, p.BornAfter)
@@ -287,10 +306,15 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now cluster.Millis) {
 		sh.queue = append(sh.queue, &item{kind: birth, Change: change.Change{Number: p.BornAfter}, seenAt: s.clock})
 	}
 	sh.bornAfter = p.BornAfter
-	if p.From != sh.fetched {
+	if p.From != sh.fetched || p.Rewound {
 		sh.queue = append(sh.queue, &item{kind: leap, Change: change.Change{Number: p.From}})
+		sh.seen = change.Mark{}
 	}
-	if p.From != sh.fetched && (sh.fetched != 0 || !p.Newborn) {
+	switch {
+	case p.Rewound:
+		s.nameGap(sh, WhyRewound, now)
+		sh.ahead, sh.cut, sh.shipped = nil, 0, 0
+	case p.From != sh.fetched && (sh.fetched != 0 || !p.Newborn):
 		s.nameGap(sh, whyLeap, now)
 	}
 	sh.fetched = p.From + uint64(len(p.Changes))
@@ -299,6 +323,9 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now cluster.Millis) {
 		it := &items[i]
 		it.Change, it.shard = p.Changes[i], sh
 		sh.queue = append(sh.queue, it)
+		if it.Number > sh.seen.Number {
+			sh.seen = it.Mark()
+		}
 		if slices.Contains(sh.ahead, it.Number) {
 			it.kind = done
 			continue
@@ -315,9 +342,9 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now cluster.Millis) {
 	sh.ahead = slices.DeleteFunc(sh.ahead, func(number uint64) bool { return number <= sh.fetched })
 }
 
-func (s *Sequencer) nameGap(sh *shard, why string, now cluster.Millis) {
+func (s *Sequencer) nameGap(sh *shard, why string, now time.Duration) {
 	sh.gapAt = s.clock
-	s.gaps = append(s.gaps, feed.Gap{Hashes: s.hashes(sh), Since: s.wholeUntil(sh), Until: now, Why: why})
+	s.gaps = append(s.gaps, feed.Gap{Hashes: s.hashes(sh), Since: s.wholeUntil(sh), Until: s.cellOf(sh).latest(now), Why: why})
 }
 
 // Moment returns one for Healed.

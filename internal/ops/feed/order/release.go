@@ -2,6 +2,7 @@ package order
 
 import (
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -95,7 +96,7 @@ func (s *Sequencer) await(t *txn, id cluster.ShardID) {
 
 // dropMissingParts follows a shard's page. If that was asked for after a transaction had committed elsewhere, and shows
 // neither its part nor its locks, then the part will never come. A gap that has no base yet explains that.
-func (s *Sequencer) dropMissingParts(sh *shard, now cluster.Millis) {
+func (s *Sequencer) dropMissingParts(sh *shard, now time.Duration) {
 	sh.awaited = slices.DeleteFunc(sh.awaited, func(t *txn) bool {
 		if t.lacks(sh) && sh.provenAt > t.seenAt && !slices.Contains(sh.prepared, t.id) {
 			if sh.gapAt == 0 {
@@ -109,7 +110,7 @@ func (s *Sequencer) dropMissingParts(sh *shard, now cluster.Millis) {
 }
 
 // giveUpParts has transactions do without their parts in a shard that has long been silent.
-func (s *Sequencer) giveUpParts(sh *shard, now cluster.Millis) {
+func (s *Sequencer) giveUpParts(sh *shard, now time.Duration) {
 	if slices.ContainsFunc(sh.awaited, func(t *txn) bool { return t.lacks(sh) }) {
 		s.nameGap(sh, WhySilent, now)
 	}
@@ -154,6 +155,7 @@ func (s *Sequencer) releaseFront(sh *shard) {
 			}
 		case leap:
 			sh.released, sh.leapt = it.Number, true
+			sh.emitted = change.Mark{}
 		case waiting:
 			if it.txn != nil {
 				return
@@ -206,6 +208,12 @@ func (s *Sequencer) releaseIfWhole(t *txn) {
 	}
 }
 
+func (sh *shard) noteEmitted(c *change.Change) {
+	if c.Number > sh.emitted.Number {
+		sh.emitted = c.Mark()
+	}
+}
+
 // emit makes a step of some changes.
 func (s *Sequencer) emit(items ...*item) {
 	step := make(feed.Step, len(items))
@@ -214,7 +222,7 @@ func (s *Sequencer) emit(items ...*item) {
 		it.shard.heldBytes -= it.size()
 		s.heldBytes -= it.size()
 		s.readyBytes += it.size()
-		s.latest = max(s.latest, it.Date)
+		it.shard.noteEmitted(&it.Change)
 		it.kind, it.Records, it.txn = done, nil, nil
 	}
 	s.steps = append(s.steps, step)

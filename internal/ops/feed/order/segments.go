@@ -6,7 +6,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
@@ -19,7 +21,6 @@ type output struct {
 	steps      []feed.Step
 	gaps       []feed.Gap
 	readyBytes int
-	latest     cluster.Millis
 	// last is the header of the last segment that was cut or replayed. bytesSinceCursors have been cut since CursorsIn.
 	last              feed.Header
 	bytesSinceCursors int
@@ -41,52 +42,32 @@ func (s *Sequencer) Unheard() (n int) {
 	return n
 }
 
-// wholeUntil returns the date before which all that a shard has acknowledged has been released.
-func (s *Sequencer) wholeUntil(sh *shard) cluster.Millis {
-	for _, it := range sh.queue {
-		if it.kind == waiting {
-			return max(min(sh.through, it.Date), s.last.Through)
-		}
-	}
-	return max(sh.through, s.last.Through)
-}
-
 // Cut returns the next segment, or nil if the feed cannot begin yet. It must be Stored before the next is cut.
-func (s *Sequencer) Cut(now cluster.Millis) *feed.Segment {
-	if s.last.Number == 0 && s.Unheard() > 0 {
+func (s *Sequencer) Cut(now time.Duration) *feed.Segment {
+	if s.last.Number == 0 && (s.Unheard() > 0 || !s.knowsTime()) {
 		return nil
 	}
-	h := feed.Header{
-		Number: s.last.Number + 1, Cluster: s.last.Cluster, Through: now, Latest: max(s.last.Latest, s.latest),
-		CursorsIn: s.last.CursorsIn, Gaps: joinGaps(s.gaps), GapIn: s.last.GapIn,
-	}
+	h := feed.Header{Number: s.last.Number + 1, Cluster: s.last.Cluster, CursorsIn: s.last.CursorsIn, Gaps: joinGaps(s.gaps), GapIn: s.last.GapIn}
 	s.bytesSinceCursors += s.readyBytes
 	if h.Number == 1 || h.Number-h.CursorsIn >= cursorsAfterSegments || s.bytesSinceCursors >= cursorsAfterBytes {
 		h.CursorsIn, s.bytesSinceCursors = h.Number, 0
 	}
+	s.date(&h, now)
 	for _, sh := range s.shards {
-		if !sh.absent || len(sh.queue) > 0 {
-			h.Through = min(h.Through, s.wholeUntil(sh))
-		}
-		if sh.released != 0 && (sh.leapt || h.CursorsIn == h.Number) {
-			if h.Cursors == nil {
-				h.Cursors = map[cluster.ShardID]feed.Cursor{}
-			}
-			h.Cursors[sh.id] = sh.cursor()
+		if sh.leapt || h.CursorsIn == h.Number {
+			sh.addCursor(&h)
 		}
 		sh.cut, sh.leapt = sh.released, false
+		if slices.ContainsFunc(sh.queue, isLeap) { // after a rewind, that number would name another change
+			sh.cut = 0
+		}
 	}
-	h.Through = max(h.Through, s.last.Through)
 	if h.Number == 1 {
-		h.Gaps = []feed.Gap{{Hashes: cluster.AllHashes, Until: now, Why: WhyBegun}}
+		h.Gaps = []feed.Gap{{Hashes: cluster.AllHashes, Until: h.Latest, Why: WhyBegun}}
 	}
 	if len(h.Gaps) > 0 {
 		h.GapIn = h.Number
 	}
-	for _, gap := range h.Gaps {
-		h.Latest = max(h.Latest, gap.Until)
-	}
-	h.Latest = max(h.Latest, h.Through)
 	segment := &feed.Segment{Header: h, Steps: s.steps}
 	s.steps, s.gaps, s.readyBytes, s.last = nil, nil, 0, h
 	for _, sh := range s.shards {
@@ -95,6 +76,26 @@ func (s *Sequencer) Cut(now cluster.Millis) *feed.Segment {
 		}
 	}
 	return segment
+}
+
+func isLeap(it *item) bool { return it.kind == leap }
+
+// addCursor puts the shard's cursor in a header, and its mark if that header is of cluster format 9.
+func (sh *shard) addCursor(h *feed.Header) {
+	if sh.released == 0 {
+		return
+	}
+	if h.Cursors == nil {
+		h.Cursors = map[cluster.ShardID]feed.Cursor{}
+	}
+	h.Cursors[sh.id] = sh.cursor()
+	if h.Serial == 0 || sh.emitted.Number == 0 {
+		return
+	}
+	if h.Marks == nil {
+		h.Marks = map[cluster.ShardID]change.Mark{}
+	}
+	h.Marks[sh.id] = sh.emitted
 }
 
 func (sh *shard) cursor() feed.Cursor {
@@ -163,7 +164,7 @@ func (s *Sequencer) replay(segment *feed.Segment) {
 		for i := range step {
 			s.bytesSinceCursors += len(step[i].Records)
 			if _, listed := segment.Cursors[step[i].Shard]; !listed {
-				s.shard(step[i].Shard).pass(step[i].Number)
+				s.shard(step[i].Shard).pass(&step[i])
 			}
 		}
 	}
@@ -171,6 +172,7 @@ func (s *Sequencer) replay(segment *feed.Segment) {
 		sh, c := s.shard(id), segment.Cursors[id]
 		sh.ahead = slices.Clone(c.Ahead)
 		sh.resumeAt(c.Number)
+		sh.seen, sh.emitted = segment.Marks[id], segment.Marks[id]
 	}
 }
 
@@ -179,8 +181,10 @@ func (sh *shard) resumeAt(number uint64) {
 }
 
 // pass takes in that a change is in the place.
-func (sh *shard) pass(number uint64) {
-	sh.ahead = append(sh.ahead, number)
+func (sh *shard) pass(c *change.Change) {
+	sh.noteEmitted(c)
+	sh.seen = sh.emitted
+	sh.ahead = append(sh.ahead, c.Number)
 	for at := slices.Index(sh.ahead, sh.released+1); at >= 0; at = slices.Index(sh.ahead, sh.released+1) {
 		sh.ahead = slices.Delete(sh.ahead, at, at+1)
 		sh.resumeAt(sh.released + 1)

@@ -10,6 +10,8 @@ const (
 	slicesPerRound, ticksPerRound = 16, 40
 	// A round that is not over after overdueTicks is written as far as it has come.
 	overdueTicks = 30
+	// A round waits for up to ticksForClocks until it has read the cluster's clock.
+	ticksForClocks = 8
 	// Rounds come sooner once they bring over shardBytes for each shard, and leastRoundBytes in all. The shards then
 	// delete most changes before a checkpoint has written them to disk. They come at most mostSpeedUp times as often.
 	shardBytes, leastRoundBytes, mostSpeedUp = 8 << 10, 8 << 20, 8

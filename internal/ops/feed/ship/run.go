@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/order"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -27,8 +28,11 @@ type run struct {
 	due    bool
 	rounds int
 	pace   pace
-	began  time.Time
-	ticker *time.Ticker
+	// born is when the run began, and began when this round did.
+	born, began time.Time
+	// clocksAwaited counts the readings that this round has asked for and not got.
+	clocksAwaited int
+	ticker        *time.Ticker
 	// writing is the segment on its way to the place, or nil. written gets the outcome.
 	writing *feed.Segment
 	written chan error
@@ -41,9 +45,10 @@ type run struct {
 	doorSeen chan bool
 
 	// answers is filled by the cluster's goroutine, which must never wait.
-	inbox   sync.Mutex
-	answers []answer
-	woken   chan struct{}
+	inbox    sync.Mutex
+	answers  []answer
+	readings []reading
+	woken    chan struct{}
 }
 
 // answer is the result of a fetch, or of turning a shard's feed on.
@@ -53,11 +58,22 @@ type answer struct {
 	router.Result
 }
 
-func now() cluster.Millis { return cluster.Millis(time.Now().UnixMilli()) }
+// reading is the result of a look at a cell's clock, which began in some round.
+type reading struct {
+	clock.Reading
+	cell  cluster.CellID
+	round int
+	asked time.Duration
+	err   error
+}
+
+// now is on the monotonic clock, as a Sequencer wants it.
+func (r *run) now() time.Duration { return time.Since(r.born) }
 
 func (r *run) loop(ctx context.Context) (err error) {
 	r.pace, r.ticker = pace{longest: r.Interval, length: r.Interval}, time.NewTicker(r.Interval)
 	defer r.ticker.Stop()
+	r.born = time.Now()
 	r.beginRound()
 	for err == nil {
 		r.cutIfDue(ctx)
@@ -89,6 +105,7 @@ func (r *run) beginRound() {
 	r.due, r.trouble, r.began = true, nil, time.Now()
 	r.pace.begin(r.sequencer.Shards(), r.rounds == 1 || r.shutAt != 0)
 	r.ticker.Reset(r.pace.tick())
+	r.askClocks()
 	r.sequencer.Poll()
 	r.mu.Lock()
 	healed := r.healed
@@ -99,8 +116,38 @@ func (r *run) beginRound() {
 	}
 }
 
+// askClocks reads the cluster's clock. A fetch vouches only for the last reading before it was sent, so the round waits a moment for these.
+func (r *run) askClocks() {
+	spec := r.Cluster.Spec()
+	r.clocksAwaited = int(max(spec.Cells, 1))
+	for cell := range cluster.CellID(r.clocksAwaited) {
+		result := reading{cell: cell, round: r.rounds, asked: r.now()}
+		r.Cluster.Submit(clock.Ask(spec, r.Cluster.Format(), cell, uint32(r.rounds), func(read clock.Reading, err error) {
+			result.Reading, result.err = read, err
+			r.inbox.Lock()
+			r.readings = append(r.readings, result)
+			r.inbox.Unlock()
+			r.wake()
+		}))
+	}
+}
+
+func (r *run) takeReading(result *reading) {
+	if result.round == r.rounds {
+		r.clocksAwaited--
+	}
+	if result.err != nil {
+		r.trouble = result.err
+		return
+	}
+	r.sequencer.SetClock(result.cell, result.Reading, result.asked)
+}
+
 func (r *run) send() {
-	asks := r.sequencer.SomeAsks(now(), r.pace.allowance(r.sequencer.Shards()))
+	if r.clocksAwaited > 0 && r.pace.ticks < ticksForClocks {
+		return
+	}
+	asks := r.sequencer.SomeAsks(r.now(), r.pace.allowance(r.sequencer.Shards()))
 	if len(asks) == 0 {
 		return
 	}
@@ -122,6 +169,10 @@ func (r *run) post(a answer) {
 	r.inbox.Lock()
 	r.answers = append(r.answers, a)
 	r.inbox.Unlock()
+	r.wake()
+}
+
+func (r *run) wake() {
 	select {
 	case r.woken <- struct{}{}:
 	default:
@@ -130,10 +181,13 @@ func (r *run) post(a answer) {
 
 func (r *run) takeAnswers() error {
 	r.inbox.Lock()
-	answers := r.answers
-	r.answers = nil
+	answers, readings := r.answers, r.readings
+	r.answers, r.readings = nil, nil
 	r.inbox.Unlock()
-	at := now()
+	for i := range readings {
+		r.takeReading(&readings[i])
+	}
+	at := r.now()
 	for _, a := range answers {
 		if err := r.take(a, at); err != nil {
 			return err
@@ -142,7 +196,7 @@ func (r *run) takeAnswers() error {
 	return nil
 }
 
-func (r *run) take(a answer, at cluster.Millis) error {
+func (r *run) take(a answer, at time.Duration) error {
 	var page change.Page
 	failure := a.Err
 	if failure == nil && a.switched {
@@ -187,7 +241,7 @@ func (r *run) cutIfDue(ctx context.Context) {
 		return
 	}
 	moment := r.sequencer.Moment()
-	segment := r.sequencer.Cut(now())
+	segment := r.sequencer.Cut(r.now())
 	if segment == nil {
 		return
 	}

@@ -26,6 +26,9 @@ const (
 	budget = 256 << 20
 )
 
+// errMoved ends a run whose place has gone back to an earlier state, or is not mounted. The next goes on from what the place then has.
+var errMoved = errors.New("the segment does not count as stored")
+
 // Cluster takes requests to shards, as a dispatch.Dispatcher does.
 type Cluster interface {
 	Spec() cluster.Spec
@@ -74,18 +77,18 @@ func (s *Shipper) State() State {
 	return s.state
 }
 
-// Healed says that a whole base has been taken, which began after a segment was stored.
+// Healed takes the segment after which the feed's newest whole base began, or zero.
 func (s *Shipper) Healed(segment uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.healed = max(s.healed, segment)
+	s.healed = segment
 }
 
 func (s *Shipper) update(change func(*State)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(&s.state)
-	s.state.Last.Cursors = nil
+	s.state.Last.Cursors, s.state.Last.Marks = nil, nil
 }
 
 // Run ships until the context ends, and then returns nil, or until the feed has ended with a cut-over. Its State then has that end.
@@ -123,6 +126,12 @@ func (s *Shipper) run(ctx context.Context) error {
 func (s *Shipper) shipToEnd(ctx context.Context, id change.FeedID) (err error) {
 	for err == nil {
 		err = s.ship(ctx, id)
+		if errors.Is(err, errMoved) {
+			s.Healed(0)
+			s.update(func(state *State) { state.Active = false })
+			s.Log.Warn("the feed's place is not as this shipper has left it, so the shards keep their changes", "error", err)
+			err = sleep(ctx, s.Interval)
+		}
 		if errors.Is(err, feed.ErrTaken) {
 			s.update(func(state *State) { state.Active, state.Backlog = false, 0 })
 			s.Log.Info("another shipper is writing this feed, so this one stands by")
@@ -201,11 +210,23 @@ func (s *Shipper) standBy(ctx context.Context) error {
 	return nil
 }
 
+// checkPlace fails unless the place has a feed's id. Otherwise the bare folder beneath an unmounted volume would pass for a feed with no segment yet.
+func (s *Shipper) checkPlace(ctx context.Context, id change.FeedID) error {
+	_, found, err := feed.Identify(ctx, s.Store)
+	if errors.Is(err, feed.ErrNone) || (err == nil && found != id) {
+		return errors.New("the place no longer has this feed: is its volume mounted?")
+	}
+	return err
+}
+
 // ship goes on from what the place has, until that fails.
 func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
 	r := &run{Shipper: s, id: id, written: make(chan error, 1), woken: make(chan struct{}, 1), doorSeen: make(chan bool)}
 	err := s.insist(ctx, mayPass, func() (err error) {
 		r.sequencer = order.New(s.Cluster.Spec(), id, budget)
+		if err := s.checkPlace(ctx, id); err != nil {
+			return err
+		}
 		r.chain, err = r.sequencer.Resume(ctx, s.Store)
 		return err
 	})
@@ -216,5 +237,9 @@ func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go r.watchDoor(ctx)
-	return r.loop(ctx)
+	err = r.loop(ctx)
+	if errors.Is(err, feed.ErrForked) {
+		return fmt.Errorf("%w: %w", errMoved, err)
+	}
+	return err
 }
