@@ -211,7 +211,8 @@ func (c *Client) call(ctx context.Context, call router.Call) ([]byte, error) {
 
 func (c *Client) keyspace(ctx context.Context) command.Keyspace {
 	return command.Keyspace{Map: c.backend.Map, DB: c.db, Ask: func(shard cluster.HashRange, write bool, args command.Args) (resp.Value, error) {
-		return c.ask(ctx, router.Call{To: shard, Write: write}, args)
+		// It may read any key, and so waits for every write to the shard that was given up.
+		return c.ask(ctx, router.Call{To: shard, Write: write, Fencing: router.AllTags}, args)
 	}}
 }
 

@@ -72,3 +72,20 @@ func TestNoCallOvertakesAWriteWhoseContextHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAScanWaitsForTheGivenUpWritesOfEveryTag(t *testing.T) {
+	backend := commandtest.NewCluster(1)
+	calls := 0
+	backend.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+		if calls++; call.Fencing != router.AllTags {
+			t.Errorf("a page has the fencing %d", call.Fencing)
+		}
+		return apply()
+	}
+	for _, err := range newClient(backend, 0).Scan(t.Context(), "*") {
+		t.Error(err)
+	}
+	if calls == 0 {
+		t.Error("no page was asked for")
+	}
+}

@@ -2,9 +2,6 @@ package conn
 
 import (
 	"cmp"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,21 +24,12 @@ const (
 	resendTime = 2 * time.Second
 	// patientResendTime outlasts the later and longer pauses, in an outage that needs several resends.
 	patientResendTime = 12 * time.Second
-	// mostAbandoned bounds those that are remembered.
-	mostAbandoned = 1 << 12
 )
-
-// opening tells one pipeline from most others. A patient write's has no bytes, and its identity as the digest.
-type opening struct {
-	user   string
-	db     command.DB
-	bytes  int
-	digest uint64
-}
 
 // volley is what a client has sent since it last had all its replies.
 type volley struct {
-	opening
+	// opening is a digest of its user, database and first bytes, which tells it from most others.
+	opening uint64
 	// began leaves out the long waits that its client has asked for. One is under way since waitsSince, unless that is zero.
 	began, waitsSince time.Duration
 	// exposed means that one of its writes would apply again.
@@ -50,47 +38,11 @@ type volley struct {
 	resent bool
 }
 
-// abandoned are the volleys that may be sent again. It is safe for concurrent use.
-type abandoned struct {
-	// until is when the last is forgotten.
-	until atomic.Int64
-	mu    sync.Mutex
-	left  []leftVolley
-}
-
-type leftVolley struct {
-	opening
-	until time.Duration
-}
-
-func (a *abandoned) add(o opening, now, life time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for len(a.left) > 0 && (len(a.left) >= mostAbandoned || now >= a.left[0].until) {
-		a.left = a.left[1:]
-	}
-	a.left = append(a.left, leftVolley{o, now + life})
-	a.until.Store(max(a.until.Load(), int64(now+life)))
-}
-
-// find reports whether a volley with some opening was left just now, and may forget that one.
-func (a *abandoned) find(o opening, now time.Duration, forget bool) bool {
-	if int64(now) >= a.until.Load() {
-		return false
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	i := slices.IndexFunc(a.left, func(v leftVolley) bool { return v.opening == o && now < v.until })
-	if i >= 0 && forget {
-		a.left = slices.Delete(a.left, i, i+1)
-	}
-	return i >= 0
-}
-
 // beginVolley takes the first input of one.
 func (c *session) beginVolley(input []byte) {
 	p, first := c.pipe, input[:min(len(input), openingBytes)]
-	p.volley = volley{opening: opening{c.login.user.Name, c.tx.db, len(first), xxhash.Sum64(first)}, began: p.now}
+	opening := xxhash.Sum64(first) + 3*xxhash.Sum64String(c.login.user.Name) + uint64(c.tx.db)
+	p.volley = volley{opening: opening, began: p.now}
 	if p.volley.resent = c.shared.abandoned.find(p.volley.opening, p.now, false); p.volley.resent {
 		p.bans.addResent()
 	}
@@ -126,17 +78,16 @@ func (c *session) guardResend(o *op, args, identity command.Args) {
 		return
 	}
 	o.identity = xxhash.Sum64(command.Append([]byte(c.login.user.Name), c.tx.db.In(identity)...))
-	write := opening{digest: o.identity}
-	if c.shared.abandoned.find(write, p.now, false) {
+	if c.shared.abandoned.find(o.identity, p.now, false) {
 		o.refusal = errResent
-		c.shared.abandoned.find(write, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
+		c.shared.abandoned.find(o.identity, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
 	}
 }
 
 // leave is for when the client has closed. One that closes at once has not timed out.
 func (v *volley) leave(p *pipeline) {
 	timeout, life := p.shared.WriteHold, resendTime
-	if p.retries.watching() {
+	if p.retries.watching() || p.owesPatientReply() {
 		timeout, life = stallTime, patientResendTime
 	}
 	if cmp.Or(v.waitsSince, p.now)-v.began <= timeout {
@@ -147,9 +98,14 @@ func (v *volley) leave(p *pipeline) {
 	}
 	for o := range p.ops.Iter() {
 		if o.identity != 0 && !o.answered() && (o.batch != nil || o.doubt != nil) {
-			p.shared.abandoned.add(opening{digest: o.identity}, p.now, life)
+			p.shared.abandoned.add(o.identity, p.now, life)
 		}
 	}
+}
+
+// owesPatientReply reports whether a patient command is unanswered, if only behind an ordinary one.
+func (p *pipeline) owesPatientReply() bool {
+	return p.ops.Index(func(o *op) bool { return o.patient && !o.answered() }) >= 0
 }
 
 // caughtUp reports whether all input so far is answered.

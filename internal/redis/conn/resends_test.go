@@ -169,3 +169,26 @@ func TestAResendOfAWriteThatWasOnlyRefusedWaitsInItsPlace(t *testing.T) {
 		w.finish()
 	})
 }
+
+func TestAResendIsKnownThoughAnOrdinaryWriteStoodBeforeThePatientOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, pipeline := newWorld(t, 1, Options{}), []string{"set {a}last 1", "incr rq:{a}n"}
+		ends := w.Mono() + 2*time.Second
+		w.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
+			result := apply()
+			time.Sleep(ends - w.Mono())
+			return result
+		}
+		first := w.dial()
+		first.send(pipeline...)
+		w.run(1500 * ms)
+		first.close()
+		w.run(200 * ms)
+		got := w.dial().ask(pipeline...)
+		w.run(10 * time.Second)
+		if count := w.dial().ask("get rq:{a}n"); count != "$1" {
+			t.Errorf("the resend got %s, and the count is %s", got, count)
+		}
+		w.finish()
+	})
+}
