@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -16,6 +17,8 @@ const (
 	// hungAfter is how long a read, or a write to the log, may take. It leaves time to
 	// hand over before a shard has been away for 2 s.
 	hungAfter = time.Second
+	// tablesHungAfter is the same for a write of a table, which is large and may queue behind others.
+	tablesHungAfter = 4 * time.Second
 	// driftFor is how long an announced deadline may be off because the running time
 	// has moved. That also trails while frames are late, and an overloaded cell can
 	// least afford a broadcast from every doomed machine.
@@ -33,7 +36,9 @@ type health struct {
 	// accurate is when the announced deadline was last right, or zero after a notice.
 	accurate time.Duration
 	// probing is when an empty write to the log began, until it is durable.
-	probing     time.Duration
+	probing time.Duration
+	// tablesLate is since when each look has found a write of a table that is about to count as hung, or zero.
+	tablesLate  time.Duration
 	standstills standstills
 }
 
@@ -71,6 +76,18 @@ func (n *Node) readWait() time.Duration { return blame(n.host.Serving.ReadWait()
 // hung reports whether one read or one write to the log takes too long. A disk that works off a queue is at worst slow.
 func (n *Node) hung() bool {
 	return n.readWait() > hungAfter || (n.host.DiskWait() > hungAfter && blame(n.host.DiskWait(), n.env.LongestLogWrite) > hungAfter)
+}
+
+// tablesHung reports whether a checkpoint, a merge or a copy that arrives is stuck in one write.
+// The node must have watched that write for a time, since a pause of the process makes a call look long too.
+func (n *Node) tablesHung() bool {
+	h := &n.health
+	if n.env.LongestTableWrite == nil || n.env.LongestTableWrite() <= tablesHungAfter-hungAfter {
+		h.tablesLate = 0
+		return false
+	}
+	h.tablesLate = cmp.Or(h.tablesLate, n.now.Mono)
+	return n.now.Mono-h.tablesLate >= hungAfter
 }
 
 // timeDisk must run before a step learns what the disk has finished.
@@ -129,7 +146,7 @@ func (n *Node) tickHealth() {
 	n.space.tick()
 	n.probeDisk()
 	shortage := n.env.Disk.Shortage()
-	ailing := n.hung() || n.space.outOfSpace() || shortage != nil
+	ailing := n.tablesHung() || n.hung() || n.space.outOfSpace() || shortage != nil
 	if deadline.Sub(self.Deadline).Abs() <= time.Second/2 {
 		h.accurate = n.now.Mono
 	}

@@ -59,3 +59,30 @@ func TestOnlyASingleLongCallMakesADiskHung(t *testing.T) {
 		}
 	}
 }
+
+func TestAHungWriteOfATableMakesAMachineAilingAndAPauseDoesNot(t *testing.T) {
+	w := newTown(t)
+	w.startCells(1, cluster.Format8)
+	n, began := w.nodes[0], time.Duration(0)
+	n.env.LongestTableWrite = func() time.Duration {
+		if began == 0 {
+			return 0
+		}
+		return w.now.Mono - began
+	}
+	want := func(ailing bool) func() {
+		return func() {
+			if n.Self().Ailing != ailing {
+				t.Fatalf("with a write that has taken %v, ailing is %t", n.env.LongestTableWrite(), !ailing)
+			}
+		}
+	}
+	began = w.now.Mono - time.Minute // it spans a pause, and ends just after it
+	w.pass(100*time.Millisecond, want(false))
+	began = w.now.Mono
+	w.pass(tablesHungAfter, want(false))
+	w.pass(100 * time.Millisecond)
+	w.pass(time.Minute, want(true))
+	began = 0
+	w.pass(time.Second, want(false))
+}

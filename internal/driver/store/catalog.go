@@ -85,6 +85,7 @@ type change struct {
 // commit makes a change durable, then shows it to the node's thread and calls done there.
 // The catalog is locked while build fills in the change. Its new files must be finished.
 func (s *Store) commit(newFiles bool, build func(*change), done func()) error {
+	defer s.tableWrites.end(s.tableWrites.begin())
 	if newFiles {
 		if err := syncDir(s.fs, s.dir.data(tablesName)); err != nil {
 			return err

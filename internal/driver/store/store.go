@@ -97,7 +97,7 @@ type Store struct {
 	resources resources
 	counters  counters
 
-	reads, logWrites callTimer
+	reads, logWrites, tableWrites callTimer
 }
 
 var _ disk.Disk = (*Store)(nil)

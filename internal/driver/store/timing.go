@@ -63,3 +63,6 @@ func (s *Store) LongestRead() time.Duration { return s.reads.longest() }
 
 // LongestLogWrite is for node.Env.
 func (s *Store) LongestLogWrite() time.Duration { return s.logWrites.longest() }
+
+// LongestTableWrite is for node.Env.
+func (s *Store) LongestTableWrite() time.Duration { return s.tableWrites.longest() }

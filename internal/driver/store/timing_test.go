@@ -27,6 +27,7 @@ func TestACallThatHangsIsTimedUntilItReturns(t *testing.T) {
 		snapshot.Get(rowKey(0, 0))
 	}()
 	o.Append(record(1, 10), nil)
+	o.SaveIdentity([]byte("node"), nil)
 	await := func(what string, happened func() bool) {
 		for end := time.Now().Add(time.Minute); !happened(); time.Sleep(time.Millisecond) {
 			if time.Now().After(end) {
@@ -35,9 +36,9 @@ func TestACallThatHangsIsTimedUntilItReturns(t *testing.T) {
 			}
 		}
 	}
-	await("take long", func() bool { return min(o.LongestRead(), o.LongestLogWrite()) > 2*endedCounts })
+	await("take long", func() bool { return min(o.LongestRead(), o.LongestLogWrite(), o.LongestTableWrite()) > 2*endedCounts })
 	close(resume)
-	await("end", func() bool { return o.LongestRead()+o.LongestLogWrite() == 0 })
+	await("end", func() bool { return o.LongestRead()+o.LongestLogWrite()+o.LongestTableWrite() == 0 })
 	<-read
 	must(t, snapshot.Close())
 }
