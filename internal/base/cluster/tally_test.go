@@ -13,9 +13,9 @@ func fiveVoters() Config {
 	return c
 }
 
-// Each letter is a voter: Admitted, doubtful, Waited, old, Old and waited, blank, or absent.
+// Each letter is a voter: Admitted, doubtful, Waited, old, Old and waited, a copy, blank, or absent.
 func tallyOf(voters string) (t Tally) {
-	standings := map[rune]Standing{'d': Checked, 'W': Checked | Waited, 'o': Checked | OldDisk, 'O': Checked | OldDisk | Waited, 'r': Resuming}
+	standings := map[rune]Standing{'d': Checked, 'W': Checked | Waited, 'o': Checked | OldDisk, 'O': Checked | OldDisk | Waited, 'r': Resuming, 'c': Checked | Copied}
 	for i, letter := range voters {
 		if letter == 'A' {
 			t.Admitted = t.Admitted.With(i)
@@ -31,6 +31,7 @@ func TestCarries(t *testing.T) {
 		"AAA--": true, "AAd--": false, "AAW--": false, "ddddd": true, "dddd-": false, "AAdd-": false, "ddddb": false, "ddddr": false,
 		"WWWW-": true, "AAWW-": true, "WWWd-": false, "WWWO-": true, "WWOO-": false, "dddoo": true, "AAooo": false, "AAOOO": false,
 		"A": true, "W": false, "dd": false, "Ao": true, "oo": false, "Ab": false, "ddd": false, "Add": false, "dddd": true, "AW-": false,
+		"dddcc": false, "ddddc": false, "AAddc": false, "AAdcc": false, "AAAcc": true, "dddc": false, "AAdc": true, "AAcc": false,
 	} {
 		c := fiveVoters()
 		c.Members = c.Members[:len(voters)]
@@ -57,6 +58,22 @@ func checkTwoOldDisks(t *testing.T, c Config) {
 				if old&^doubtful == 0 && bits.OnesCount16(uint16(old)) <= 2 && c.Quorum(31&^(present&^old)) {
 					t.Fatalf("%05b carry, though without the old disks %05b they miss a majority", present, old)
 				}
+			}
+		}
+	}
+}
+
+// Any number of copies may lack a write, and so may two other doubtful voters.
+func TestCopiesAndTwoRevertedDisksNeverHideAWrite(t *testing.T) {
+	for c := fiveVoters(); len(c.Members) > 0; c.Members = c.Members[1:] {
+		for sets := range 1 << 15 {
+			doubtful, copies, reverted := MemberSet(sets&31), MemberSet(sets>>5&31), MemberSet(sets>>10)
+			if (copies|reverted)&^doubtful != 0 || bits.OnesCount16(uint16(reverted)) > toleratedOldDisks {
+				continue
+			}
+			carries := c.Carries(Tally{Admitted: 31 &^ doubtful, Doubtful: doubtful, Old: copies, Copies: copies})
+			if carries && c.Quorum(copies|reverted) {
+				t.Fatalf("%d voters carry, though the copies %05b and the reverted disks %05b are a majority", len(c.Members), copies, reverted)
 			}
 		}
 	}

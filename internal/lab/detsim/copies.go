@@ -2,6 +2,8 @@ package detsim
 
 import (
 	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // An old disk comes in three ways. One that is *reverted* in place cannot be told from the true one. A *copy* has another
@@ -46,4 +48,24 @@ func (s *stage) startAllOnCopies() {
 	mend := s.restoreUnheard(taken, cellCopied)
 	s.swapDisks(taken)
 	mend()
+}
+
+// trustCopies gives --trust-copy where the manual asks for it: a shard waits for the vote of a disk whose original is gone.
+// The faults avoid that, but cannot foresee that a twin which has given way is still admitted. No write may be lost by it.
+func (w *world) trustCopies() {
+	for _, m := range w.running() {
+		awaited := func(shard cluster.ShardID) bool {
+			s := m.replicas[shard]
+			return s != nil && w.takenForCopy(shard, s) && w.stopped(shard)
+		}
+		if m.twinned() || !slices.ContainsFunc(w.shards(), awaited) {
+			continue
+		}
+		w.note("state: the operator trusts a copy", "%s", m.name)
+		w.kill(m)
+		m.trustCopy = true
+		w.boot(m)
+		m.trustCopy = false
+		w.await(operatorDelay, func() bool { return !slices.ContainsFunc(w.shards(), w.stopped) })
+	}
 }

@@ -1,6 +1,7 @@
 package detsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -136,7 +137,8 @@ func TestACellOfCopiesNeedsTheOperatorsWordOnce(t *testing.T) {
 	})
 }
 
-func TestAPowerLossHealsThoughTwoDisksHaveMoved(t *testing.T) {
+// This looks like the past of the next test, so the shards wait for the operator's word.
+func TestAPowerLossHealsOnceTwoMovedDisksAreTrusted(t *testing.T) {
 	inCellOfSix(t, func(s *stage) {
 		s.count(1)
 		all := s.running()
@@ -145,11 +147,54 @@ func TestAPowerLossHealsThoughTwoDisksHaveMoved(t *testing.T) {
 			m.image = s.copyOf(m.image)
 		}
 		s.cutPowerOf(all)
+		for _, m := range all[:2] {
+			m.trustCopy = true
+		}
+		s.cutPowerOf(all[:2])
 		s.count(2)
 		if slices.ContainsFunc(all, func(m *machine) bool { self := m.node.Self(); return self.Copy() }) {
 			fail("an admitted copy still says that it is one", "")
 		}
 	})
+}
+
+// Three voters save a write while the other two are off. They start again from earlier images, some copied and the rest reverted.
+func TestCopiesAndRevertedDisksTogetherRollNothingBack(t *testing.T) {
+	for copies := 1; copies <= 2; copies++ {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			t.Parallel()
+			inCellOfSix(t, func(s *stage) {
+				raise := func(want int64) {
+					s.bootGateway(s.near)
+					s.pass(5 * time.Second)
+					reply, err := s.awaitWrite(s.shard, 0, []string{"INCR", "{" + s.tagIn(s.shard) + "}counter"})
+					if err != nil || reply.Int != want {
+						fail(rolledBack, "the shard counts %d, and not %d: %v", reply.Int, want, err)
+					}
+				}
+				raise(1)
+				holders := s.voters(s.shard)[:3]
+				others := slices.DeleteFunc(s.running(), func(m *machine) bool { return slices.Contains(holders, m) })
+				for _, m := range others {
+					s.crash(m)
+				}
+				taken := snapshot(holders)
+				for i := range copies {
+					taken.images[i] = s.copyOf(taken.images[i])
+				}
+				raise(2)
+				s.swapDisks(taken)
+				s.cutPowerOf(others)
+				leads := func(m *machine) bool { return m.replicas[s.shard] != nil && m.replicas[s.shard].replica.Leads() }
+				if s.await(unheardFor, func() bool { return slices.ContainsFunc(s.running(), leads) }) {
+					fail(copyLeads, "beside reverted disks")
+				}
+				s.swapDisks(taken)
+				s.pass(unheardFor)
+				raise(3)
+			})
+		})
+	}
 }
 
 // Three voters are moved to copies, one at a time. Later their first disks start, beside copies of the other two that lack a write.

@@ -38,6 +38,7 @@ func (w *world) recoverLostShards() {
 		w.await(healTime, func() bool {
 			return len(w.machinesWhere((*machine).twinned)) == 0 || !slices.ContainsFunc(w.shards(), w.stopped)
 		})
+		w.trustCopies()
 		if !slices.ContainsFunc(w.shards(), w.stopped) {
 			return
 		}
