@@ -14,6 +14,8 @@ func TestStopMutants(t *testing.T) {
 			edit{"core/node/replaced.go", "(s.addressTaken(p) || ", "(false || "}},
 		"the smaller side of a cut writes the other off": {catcher{"core/node", "^TestOnlyAPlannerThatHearsMostOfItsCellSpeaksForIt$", "speaks for the cell: true"},
 			edit{"core/node/replaced.go", " && s.margin(s.answers) > 0", ""}},
+		"a reboot waits for the time of drained machines": {simulated("TestARebootWithNoTimeDaemonDoesNotWaitForDrainedMachines", "cannot tell the time"),
+			edit{"core/node/replaced.go", "return !p.Departing() || s.sharesShardWith(p)", "return true"}},
 		"a stop in turn names only those that still run": {simulated("TestAStopInTurnOutlastsAZone", "stays down"),
 			edit{"core/node/stopwitnesses.go", "stopped := p.Stopping() &&", "stopped := false &&"}},
 		"a reboot after a shutdown of five needs three grants": {simulated("TestTermFourOfFiveCannotTellARebootFromTwoRevertedDisks", ""),

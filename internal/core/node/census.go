@@ -55,8 +55,8 @@ type census struct {
 	started bool
 	// heardCells have answered since the start. Those that were away had been given up before it.
 	heardCells, away []cluster.CellID
-	// majority is inquiry.majority.
-	majority func() int
+	// hearsMost is inquiry.hearsMostClocks.
+	hearsMost func(heard func(*roster.Peer) bool) bool
 	// anchor is the one that is being stored.
 	anchor *cluster.Anchor
 	// servedUntil is when the planner's word lapses that every shard of the cell serves.
@@ -248,13 +248,10 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 // lifetimes early. Only most of the cell can do so, or a cell that it shares shards with.
 func (c *census) awaitsLaterLogs() bool {
 	own := c.clock.Reading()
-	heard, logged, counted := 1, own.Time != 0, own.Count != 0
+	logged, counted := own.Time != 0, own.Count != 0
 	for _, a := range c.answers {
 		logged = logged || a.Time != 0
 		counted = counted || a.Count != 0
-		if !a.Abroad {
-			heard++
-		}
 	}
 	if counted || !logged {
 		return false
@@ -263,7 +260,10 @@ func (c *census) awaitsLaterLogs() bool {
 		excused := row.Vacant || slices.Contains(c.away, row.Cell)
 		return c.mayGuide(row.Cell) && !excused && !slices.Contains(c.heardCells, row.Cell)
 	}
-	return heard < c.majority() || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
+	heard := func(p *roster.Peer) bool {
+		return slices.ContainsFunc(c.answers, func(a cluster.Answer) bool { return a.From == p.ID })
+	}
+	return !c.hearsMost(heard) || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
 }
 
 func (c *census) reckon() {

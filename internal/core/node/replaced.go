@@ -19,15 +19,30 @@ func (s *inquiry) misses(p *roster.Peer) bool {
 	return !p.Departing() && !slices.Contains(s.replaced, p.ID)
 }
 
-// majority returns how many are most of the cell's machines, without those that were given up or replaced.
-func (s *inquiry) majority() int {
-	machines := 0
+// mayBringLaterTime reports whether a machine could return with a log that ends after this node's. One that said
+// it would leave still could while it is in a shard, as when a whole cell is shut down.
+func (s *inquiry) mayBringLaterTime(p *roster.Peer) bool {
+	if p.Gone || p.Fenced || slices.Contains(s.replaced, p.ID) {
+		return false
+	}
+	return !p.Departing() || s.sharesShardWith(p)
+}
+
+func (s *inquiry) sharesShardWith(p *roster.Peer) bool {
+	return s.host.FindReplica(func(r *replica.Replica) bool { return new(r.Config()).On(p.ID) != nil }) != nil
+}
+
+// hearsMostClocks reports whether this node and the machines that it has heard outnumber those that may bring a later time.
+func (s *inquiry) hearsMostClocks(heard func(*roster.Peer) bool) bool {
+	lead := 0
 	for _, p := range s.roster.Peers() {
-		if !p.Gone && !p.Fenced && !slices.Contains(s.replaced, p.ID) {
-			machines++
+		if p == s.roster.Self() || heard(p) {
+			lead++
+		} else if s.mayBringLaterTime(p) {
+			lead--
 		}
 	}
-	return machines/2 + 1
+	return lead > 0
 }
 
 // answers reports whether a machine is known to run. Soon after a start, the dead are not yet silent.
@@ -59,11 +74,10 @@ func (s *inquiry) noteReplaced() {
 	var replaced []cluster.NodeID
 	goesOn := !s.asking && s.margin(s.answers) > 0
 	for _, p := range s.roster.Peers() {
-		named := func(r *replica.Replica) bool { return new(r.Config()).On(p.ID) != nil }
 		switch {
 		case s.answers(p) || p.Departing():
 		case slices.Contains(s.replaced, p.ID),
-			p.Silent() && (s.addressTaken(p) || (goesOn && !slices.ContainsFunc(s.host.Replicas(), named))):
+			p.Silent() && (s.addressTaken(p) || (goesOn && !s.sharesShardWith(p))):
 			replaced = append(replaced, p.ID)
 		}
 	}

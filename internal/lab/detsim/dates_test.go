@@ -3,6 +3,7 @@ package detsim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,6 +137,45 @@ func TestMachinesThatStartLastEndNoLifetimeEarly(t *testing.T) {
 			s.awaitHomes()
 			s.rebootFirstThoseThatStoppedFirst(t, s.inCell(0))
 		})
+	})
+}
+
+// Half of a cell is drained and switched off. The rest reboots before the planner has given those up.
+func TestARebootWithNoTimeDaemonDoesNotWaitForDrainedMachines(t *testing.T) {
+	inFleet(t, 1, 16, 1, 4, func(w *world) {
+		w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 8, 100*time.Millisecond
+		w.foundAndSettle()
+		w.startTraffic()
+		s := &stage{world: w, near: w.gateways[0]}
+		s.endTraffic()
+		s.count(1)
+		drained, staying := w.running()[:8], w.running()[8:]
+		for _, m := range drained {
+			w.operator.send(m, &wire.Drain{})
+		}
+		holds := func(m *machine) bool { return len(m.replicas) > 0 }
+		if !w.await(time.Minute, func() bool { return !slices.ContainsFunc(drained, holds) }) {
+			t.Fatal("the drain does not end")
+		}
+		for _, m := range drained {
+			w.crash(m)
+		}
+		w.pass(10 * time.Second)
+		for _, m := range staying {
+			m.unsynchronized = true
+			w.crash(m)
+		}
+		w.pass(2 * time.Second)
+		for _, m := range staying {
+			w.boot(m)
+		}
+		w.pass(10 * time.Second)
+		for _, m := range staying {
+			if trouble := m.node.Stats().Trouble; trouble != nil {
+				t.Fatalf("%s: %v", m.name, trouble)
+			}
+		}
+		s.count(2)
 	})
 }
 
