@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/ship"
+	"github.com/spotkv/spotkv/internal/ops/follow"
 )
 
 // A cut-over is a shipper that first stops the cluster's writes. Any shipper of a retired cluster ends the feed.
@@ -23,8 +25,11 @@ func (f *following) retire(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.storage, err)
 	}
-	retired, err := f.shipper.Door.IsRetired(ctx)
-	if err != nil || retired || last.End {
+	if last.End { // after a forced end the shipper shuts the shards, also while the first is down
+		return nil
+	}
+	job, _, err := f.shipper.Door.Retirement(ctx)
+	if err != nil || job != 0 {
 		return err
 	}
 	if err := f.checkReady(ctx, last, o); err != nil {
@@ -63,11 +68,14 @@ func (f *following) reportEnd(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // that is how a service ends
 	}
-	retired, err := f.shipper.Door.IsRetired(ctx)
+	job, sealed, err := f.shipper.Door.Retirement(ctx)
+	if err == nil && job != 0 {
+		err = ship.CheckLastFeed(ctx, f.shipper.Cluster, f.storage, sealed)
+	}
 	switch {
 	case err != nil:
-		return err
-	case !retired:
+		return fmt.Errorf("%s: %w", f.storage, err)
+	case job == 0:
 		return fmt.Errorf("the feed in %s has ended with a cut-over, and the cluster has moved on since: name a new place", f.storage)
 	case f.shipper.State().Last.Forced:
 		fmt.Printf("A second region has taken over, and this cluster takes no writes. `spotkv changes --from %s --since start` lists those that it has lost.\n",
@@ -76,4 +84,47 @@ func (f *following) reportEnd(ctx context.Context) error {
 		fmt.Println("The cluster takes no writes, and the feed has ended with all that it took.")
 	}
 	return nil
+}
+
+// callOff lets a cluster that is being cut over take writes again, unless the other store may have taken over.
+func (c *importCommand) callOff(ctx context.Context, cluster *follow.Target) error {
+	end, err := cluster.CallOff(ctx, func(end *feed.Ending) error {
+		err := c.recall(ctx, end)
+		switch {
+		case err == nil:
+			return nil
+		case c.AcceptDataLoss:
+			fmt.Fprintf(os.Stderr, "Going on, though %v. Make sure that no client uses the other store.\n", err)
+			return nil
+		case errors.Is(err, feed.ErrTakenOver):
+			return fmt.Errorf("%w, and this cluster lacks what that has taken since\n"+
+				"Nothing was changed. Let this cluster follow the other one. To open it all the same, pass --accept-data-loss", err)
+		}
+		return fmt.Errorf("the feed has ended, and it is not known whether another store has taken over: %w\n"+
+			"Nothing was changed. Name the feed's place in --follow, with its S3 options. To open the cluster all the same, pass --accept-data-loss", err)
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Println("The cut-over is called off, and the cluster takes writes again.")
+	if end != nil {
+		fmt.Printf("Its feed in %s has ended. Start a new one, with another --to, and its follower with --afresh.\n", end.Place)
+	}
+	return nil
+}
+
+// recall tells the followers of a feed that its end is not the last of the cluster's writes.
+func (c *importCommand) recall(ctx context.Context, end *feed.Ending) error {
+	name := end.Place
+	if c.followsPlace() {
+		name = c.Follow[0]
+	}
+	place, err := backup.OpenStorage(ctx, name, c.writeOptions())
+	if err == nil {
+		err = backup.Patiently(ctx, backup.Options{Patience: c.Patience}, func() error { return feed.CallOff(ctx, place, end) })
+	}
+	if err != nil && !errors.Is(err, feed.ErrTakenOver) {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return err
 }

@@ -51,7 +51,8 @@ func (c *backupCommand) follow(ctx context.Context, storage backup.Storage, log 
 	}
 	f := &following{backupCommand: c, storage: storage, stored: make(chan struct{}, 1), gapped: make(chan struct{}, 1)}
 	f.shipper = &ship.Shipper{
-		Cluster: session, Door: c.target(session), Store: backup.Hurried(storage), Passing: backup.IsPassing, Log: log, Stored: f.noteStored,
+		Cluster: session, Door: c.target(session), Store: backup.Hurried(storage), Name: storage.String(),
+		Passing: backup.IsPassing, Log: log, Stored: f.noteStored,
 	}
 	f.register(metrics)
 	if c.CutOver {

@@ -188,6 +188,9 @@ func (c *exportCommand) cutOverToServer(ctx context.Context, out *follow.Outflow
 	if err == nil {
 		err = out.Finish()
 	}
+	if err == nil {
+		err = backup.Patiently(ctx, out.Options, func() error { return feed.TakeOver(ctx, out.From, 0) })
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nNeither side is ready. Run this again with --from %s, or open the cluster with `spotkv import --abandon`", err, out.From)
 	}

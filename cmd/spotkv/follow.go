@@ -33,7 +33,7 @@ type followFlags struct {
 	CutOver            bool     `xor:"step" help:"Beside a running follower: compare every key, stop the source's writes for a moment, and open the cluster. With a PLACE: apply its feed to the end, and open the cluster."`
 	WritesStopped      bool     `help:"With --cut-over: you have stopped the source's writes yourself, so only compare every key and open the cluster."`
 	Retired            []string `placeholder:"HOST:PORT" help:"With --cut-over: your word that these servers of the source will take no more writes, though they do not answer, or would forget the fence at a restart."`
-	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone."`
+	Abandon            bool     `xor:"step" help:"End a follow, and open the cluster with whatever keys it has. The source is left alone. On the source of a cut-over: call that off."`
 	SourcePasswordFile string   `placeholder:"FILE" help:"The source's password, unless it is in SPOTKV_SOURCE_PASSWORD."`
 	SourceCA           string   `name:"source-ca" placeholder:"FILE" help:"The PEM certificates to trust for the source, in place of the system's."`
 	SourceCert         string   `and:"source-pair" placeholder:"FILE" help:"A PEM certificate to show to the source."`
@@ -112,7 +112,11 @@ func (c *importCommand) runLive(ctx context.Context) error {
 	to := c.target(session)
 	switch {
 	case c.Abandon:
-		if err = follow.Abandon(ctx, to); err == nil {
+		err = follow.Abandon(ctx, to)
+		if errors.Is(err, follow.ErrRetired) {
+			return c.callOff(ctx, to)
+		}
+		if err == nil {
 			fmt.Println("The follow is abandoned, and the cluster takes writes. It keeps its keys, which may lack any of the source's writes.")
 		}
 	case c.followsPlace():

@@ -24,7 +24,7 @@ const regionParallel = 1024
 
 // regionFlags are those of an import from another cluster's feed.
 type regionFlags struct {
-	AcceptDataLoss bool `help:"With --follow PLACE --cut-over: end the feed from this side, and do without the writes that it lacks."`
+	AcceptDataLoss bool `help:"With --follow PLACE --cut-over: end the feed from this side, and do without the writes that it lacks. With --abandon: open the source of a cut-over, though the other store may have taken over."`
 	s3WriteFlags
 	watchedFlags
 }
@@ -47,10 +47,10 @@ func (c *importCommand) checkRegion() error {
 	switch place := c.followsPlace(); {
 	case place && forServer:
 		return errors.New("--events, --counted-as-replica, --compare, --writes-stopped, --retired and the --source flags need --follow redis://HOST:PORT")
-	case !place && forPlace:
+	case !place && forPlace && !c.Abandon:
 		return errors.New("--accept-data-loss, --http and the S3 options need --follow with the place of a feed")
-	case c.AcceptDataLoss && !c.CutOver:
-		return errors.New("--accept-data-loss goes with --cut-over")
+	case c.AcceptDataLoss && !c.CutOver && !c.Abandon:
+		return errors.New("--accept-data-loss goes with --cut-over or --abandon")
 	case place && c.CutOver && c.Afresh:
 		return errors.New("--afresh does not go with --cut-over")
 	}
@@ -78,6 +78,8 @@ func (c *importCommand) runRegion(ctx context.Context, to *follow.Target) error 
 		return nil //nolint:nilerr // that is how a service ends
 	case err == nil:
 		fmt.Println("The follow has been cut over or abandoned.")
+	case errors.Is(err, ingest.ErrKeepsChanges):
+		return fmt.Errorf("%w\nRun `spotkv backup --cut-over` on it with its own place, which saves them. Or drop them with `spotkv backup --unfollow`", err)
 	case errors.Is(err, ingest.ErrHoldsKeys):
 		return fmt.Errorf("%w\nNothing was changed. If this was the source before a cut-over, run `spotkv backup --cut-over` on it first, with its own place", err)
 	case refused:
@@ -156,6 +158,8 @@ func (c *importCommand) cutOverRegion(ctx context.Context, region *follow.Region
 	switch {
 	case errors.Is(err, follow.ErrWouldLose):
 		return fmt.Errorf("%w\nThe cluster stays shut. If the source is there, run `spotkv backup --cut-over` on it first. Otherwise pass --accept-data-loss", err)
+	case errors.Is(err, feed.ErrCalledOff):
+		return fmt.Errorf("%w\nThe cluster stays shut. Follow the source's new feed, with --afresh. If the source is lost, pass --accept-data-loss", err)
 	case errors.Is(err, follow.ErrNotFollowing):
 		return fmt.Errorf("%w\nRun this without --cut-over first", err)
 	case err != nil && ctx.Err() != nil:

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strings"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // RemainderFolder is where, within a place, a shipper keeps the changes that a forced end has left out.
-// Those are a feed of their own, with no base. Its first segment has only cursors, and unlike any other feed's it has no gap.
+// Those are a feed of their own, with no base. Its first segment has no change, and unlike any other feed's it has no gap.
 const RemainderFolder = "lost"
 
 // ForceEnd ends a feed after whatever its last segment is, unless it has ended already.
@@ -41,22 +45,41 @@ func IsRemainder(ctx context.Context, place Place) bool {
 	return err == nil && len(first.Gaps) == 0
 }
 
-// BeginRemainder writes the start of a store's remainder, unless that is there.
-func BeginRemainder(ctx context.Context, store Store, first Header) error {
-	id, err := store.Open(ctx, idName)
+// BeginRemainder writes the start of a store's remainder, as far as that is not there. That is the segments from the first that the
+// second region lacks, without the gaps that a filter drops, and then a sequel, from which a shipper goes on.
+func BeginRemainder(ctx context.Context, store Store, lacking uint64, drops func(Gap) bool, sequel Header) error {
+	id, err := readSmall(ctx, store, idName)
+	if err == nil {
+		err = Remainder(store).Put(ctx, idName, strings.NewReader(id+"\n"))
+	}
+	from, to := At(store, lacking), At(Remainder(store), 1)
+	for err == nil {
+		var s *Segment
+		s, err = from.Read(ctx, cluster.AllHashes)
+		if err != nil || s.End {
+			break
+		}
+		if to.Next() == 1 {
+			err = writeOrPass(ctx, to, &Segment{Header: Header{Cluster: s.Cluster, CursorsIn: 1}})
+		}
+		s.Cursors, s.Marks, s.CursorsIn = nil, nil, 1
+		s.Gaps, s.GapIn = slices.DeleteFunc(s.Gaps, drops), 0
+		if err == nil {
+			err = writeOrPass(ctx, to, s)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	defer id.Close()
-	text, err := io.ReadAll(id)
-	if err == nil {
-		err = Remainder(store).Put(ctx, idName, pieces{text}.reader())
-	}
-	if err == nil {
-		err = At(Remainder(store), 1).Write(ctx, &Segment{Header: first})
-	}
+	sequel.CursorsIn = to.Next()
+	return writeOrPass(ctx, to, &Segment{Header: sequel})
+}
+
+// writeOrPass writes a chain's next segment, unless another process has.
+func writeOrPass(ctx context.Context, c *Chain, s *Segment) error {
+	err := c.Write(ctx, s)
 	if errors.Is(err, ErrTaken) {
-		return nil
+		_, err = c.ReadHeader(ctx)
 	}
 	return err
 }

@@ -263,7 +263,10 @@ func Abandon(ctx context.Context, to *Target) error {
 	if err != nil || !slices.ContainsFunc(pacts, func(p ingest.Pact) bool { return p.Stage != ingest.Open }) {
 		return cmp.Or(err, ErrNotFollowing)
 	}
-	last := slices.MaxFunc(pacts, func(a, b ingest.Pact) int { return cmp.Compare(a.Job, b.Job) })
+	last := ingest.Pact{Job: latestJob(pacts)}
+	if slices.ContainsFunc(pacts, func(p ingest.Pact) bool { return p.Job == last.Job && p.Stage == ingest.Retired }) {
+		return ErrRetired
+	}
 	if t := (&turn{to: to, job: last.Job}); t.read(ctx) == nil && len(t.Fenced) > 0 { // an older format has no record
 		to.tellf("A cut-over has stopped the writes of %s. To use that source again, lower %s there by %d.", strings.Join(t.Fenced, ", "), fenceSetting, fenceHeight)
 	}

@@ -42,7 +42,10 @@ func (r *Region) CutOver(ctx context.Context, acceptLoss bool) (*Loss, error) {
 			return nil, err
 		case p != nil && p.Decided && pact.Stage != ingest.Retired:
 			r.update(func(own *feedPlan, _ *RegionStatus) { *own = *p })
-			return p.loss(), r.open(ctx, pact)
+			if err := r.open(ctx, pact); err != nil {
+				return nil, err
+			}
+			return p.loss(), r.takeOverEnd(ctx, true) // which release 0.10 has not done when it decided
 		case pact.Stage != ingest.Following:
 			return nil, ErrNotFollowing
 		}
@@ -103,8 +106,22 @@ func (r *Region) decide(ctx context.Context, acceptLoss bool) error {
 	if err := r.checkUnrecovered(ctx); err != nil {
 		return err
 	}
+	if err := r.takeOverEnd(ctx, acceptLoss); err != nil {
+		return err
+	}
 	r.update(func(p *feedPlan, _ *RegionStatus) { p.Decided = true })
 	return r.save(ctx)
+}
+
+// takeOverEnd keeps the source from calling the cut-over off, and tells it how far the cluster has got.
+// An end that has been called off counts as forced.
+func (r *Region) takeOverEnd(ctx context.Context, acceptLoss bool) error {
+	err := backup.Patiently(ctx, r.options(), func() error { return feed.TakeOver(ctx, r.From, r.current().Segment) })
+	if errors.Is(err, feed.ErrCalledOff) && acceptLoss {
+		r.update(func(p *feedPlan, _ *RegionStatus) { p.Forced = true })
+		return nil
+	}
+	return err
 }
 
 // forceEnd leaves a feed alone that would give the cluster nothing.
@@ -130,24 +147,4 @@ func (r *Region) open(ctx context.Context, pact ingest.Pact) error {
 		return fmt.Errorf("the cluster is open, but may lack keys: %w", err)
 	}
 	return nil
-}
-
-// Retire stops the writes of a cluster that is being cut over to another. It is safe to repeat, and Abandon undoes it.
-func (t *Target) Retire(ctx context.Context) error {
-	last, err := t.pactAt(ctx, home)
-	switch {
-	case err != nil:
-		return err
-	case last.Stage == ingest.Open:
-		last.Job++
-	case last.Stage != ingest.Retired:
-		return errors.New("the cluster itself follows another source, and takes no writes")
-	}
-	return t.enterHomeLast(ctx, ingest.Pact{Job: last.Job, Runner: last.Job, Stage: ingest.Retired})
-}
-
-// IsRetired reports whether Retire has reached every shard.
-func (t *Target) IsRetired(ctx context.Context) (bool, error) {
-	pact, err := t.pactAt(ctx, home)
-	return pact.Stage == ingest.Retired, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
@@ -25,6 +26,10 @@ type record struct {
 	Decided []tally
 	// Recoveries are the shards' from before the keys were compared.
 	Recoveries []int64
+
+	// End and CalledOff are for a job that has retired the cluster (retire.go).
+	End       *feed.Ending `cbor:",omitempty"`
+	CalledOff bool         `cbor:",omitempty"`
 }
 
 // tally stays the same only while a server takes no write.
@@ -77,7 +82,7 @@ func (t *turn) write(ctx context.Context, fenced []string, decided []tally) erro
 		ending = &ingest.Pact{Job: t.job, Stage: ingest.Ending}
 	}
 	for len(t.Decided) == 0 {
-		next := codec.Marshal(record{t.job, t.number, t.Step + 1, fenced, decided, t.recoveries})
+		next := codec.Marshal(record{Job: t.job, Turn: t.number, Step: t.Step + 1, Fenced: fenced, Decided: decided, Recoveries: t.recoveries})
 		if err := t.swap(ctx, ingest.SwapCutOver(t.stored, next, ending)); err != nil || bytes.Equal(t.stored, next) {
 			return err
 		} else if t.Turn != t.number {

@@ -22,10 +22,11 @@ import (
 
 // The refusals of a shard that follows, or has followed.
 const (
-	ErrFollowEnded resp.Error = "ERR the follow has been cut over or abandoned"
-	ErrSuperseded  resp.Error = "ERR another follower has taken over"
-	ErrHoldsKeys   resp.Error = "ERR the cluster holds keys, and a follow needs an empty one"
-	errNoOperator  resp.Error = "ERR only an operator's request may begin, feed or end a follow"
+	ErrFollowEnded  resp.Error = "ERR the follow has been cut over or abandoned"
+	ErrSuperseded   resp.Error = "ERR another follower has taken over"
+	ErrHoldsKeys    resp.Error = "ERR the cluster holds keys, and a follow needs an empty one"
+	ErrKeepsChanges resp.Error = "ERR the retired cluster still keeps changes of its last feed, which a follow would mix with its own"
+	errNoOperator   resp.Error = "ERR only an operator's request may begin, feed or end a follow"
 )
 
 // MaxParts bounds the masters of a source.
@@ -250,6 +251,8 @@ func enterPact(x *command.Request, args command.Args) error {
 		asked.Positions = own.Positions
 	case asked.Stage == Following && x.Keys > 0 && own.Stage != Retired:
 		return ErrHoldsKeys
+	case asked.Stage == Following && own.Stage == Retired && x.Feeding:
+		return ErrKeepsChanges
 	}
 	if x.Door = eval.Shuts; asked.Stage == Open {
 		x.Door = eval.Opens

@@ -15,12 +15,16 @@ import (
 //   - Planned: the cluster is retired. Whichever shipper is active sees that, ships the last changes, and writes the end.
 //   - Forced: the second region writes the end. A shipper that finds it retires the cluster, and ships the rest to the feed's remainder.
 
-// Door stops a cluster's writes.
+// Door stops a cluster's writes, as a follow.Target does.
 type Door interface {
+	// Shut tries once to shut each shard, whichever others are down.
+	Shut(ctx context.Context) error
 	// Retire shuts every shard. It is safe to repeat.
 	Retire(ctx context.Context) error
-	// IsRetired reports whether that has been done to the end.
-	IsRetired(ctx context.Context) (bool, error)
+	// Retirement returns the number of the one that is in force, or zero, and the end that has been sealed for it, or nil.
+	Retirement(ctx context.Context) (job uint64, end *feed.Ending, err error)
+	// Seal must succeed before a retirement's end is written. It fails with feed.ErrCalledOff if that retirement is over.
+	Seal(ctx context.Context, job uint64, end feed.Ending) error
 }
 
 // CheckFeeds fails unless a cluster keeps its changes for the feed in a place.
@@ -29,9 +33,22 @@ func CheckFeeds(ctx context.Context, c Cluster, place feed.Place) error {
 	if err != nil {
 		return err
 	}
-	keeps, err := keepsChangesFor(ctx, c, cluster.Point(0), id)
-	if err == nil && !keeps {
+	current, err := feedOf(ctx, c, cluster.Point(0))
+	if err == nil && current != id {
 		return errors.New("the cluster does not ship its changes to that place")
+	}
+	return err
+}
+
+// CheckLastFeed fails if a retired cluster has had a later feed than the one in a place.
+func CheckLastFeed(ctx context.Context, c Cluster, place feed.Place, sealed *feed.Ending) error {
+	_, id, err := feed.Identify(ctx, place)
+	if err != nil {
+		return err
+	}
+	current, err := feedOf(ctx, c, cluster.Point(0))
+	if err == nil && ((current != 0 && current != id) || (sealed != nil && sealed.Feed != id)) {
+		return errors.New("the cluster has had a later feed, so this one lacks its last writes: name the place of that one")
 	}
 	return err
 }
@@ -39,22 +56,37 @@ func CheckFeeds(ctx context.Context, c Cluster, place feed.Place) error {
 // watchDoor looks at the door once a round.
 func (r *run) watchDoor(ctx context.Context) {
 	for err := error(nil); err == nil; err = sleep(ctx, r.Interval) {
-		retired, _ := r.Door.IsRetired(ctx) // a shard that does not answer holds up the end anyway
+		job, _, _ := r.Door.Retirement(ctx) // a shard that does not answer holds up the end anyway
 		select {
-		case r.doorSeen <- retired:
+		case r.doorSeen <- job:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (r *run) noteDoor(retired bool) {
-	switch {
-	case !retired:
-		r.shutAt = 0
-	case r.shutAt == 0:
+// noteDoor takes the number of the retirement that is in force, or zero.
+func (r *run) noteDoor(job uint64) {
+	if job == r.retirement {
+		return
+	}
+	r.retirement, r.shutAt = job, 0
+	if job != 0 {
 		r.shutAt = r.sequencer.Moment()
 		r.beginRound()
 	}
+}
+
+// sealEnd comes before the writing of a segment that ends a retirement's feed. If that has been called off, the feed goes on.
+func (r *run) sealEnd(ctx context.Context, job uint64, segment *feed.Segment) error {
+	if !segment.End || r.baseless {
+		return nil
+	}
+	err := r.Door.Seal(ctx, job, feed.Ending{Feed: r.id, Place: r.Name, Segment: segment.Number})
+	if errors.Is(err, feed.ErrCalledOff) {
+		segment.End = false
+		return nil
+	}
+	return err
 }
 
 // mayEnd reports whether a segment that has just been cut, with the newest base, gives all that a retired cluster has.
@@ -75,7 +107,8 @@ func (s *Shipper) afterEnd(ctx context.Context, id change.FeedID) error {
 	return s.insist(ctx, mayPass, func() error { return release(ctx, s.Cluster, id) })
 }
 
-// saveRemainder leaves a cluster alone that has gone on to another feed or to none, as after a way back.
+// saveRemainder leaves a cluster alone if none of its shards keeps changes for the feed, as after a way back.
+// One that does is enough, since others may be down, or may have been recreated empty.
 func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 	rest := &Shipper{Cluster: s.Cluster, Door: s.Door, Store: feed.Remainder(s.Store), Log: s.Log, Interval: s.Interval, baseless: true}
 	var needed bool
@@ -87,14 +120,18 @@ func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 		if err != nil && !errors.Is(err, feed.ErrNone) {
 			return err
 		}
-		needed, err = keepsChangesFor(ctx, s.Cluster, cluster.Point(0), id)
+		needed, err = anyKeepsChangesFor(ctx, s.Cluster, id)
 		return err
 	})
 	if err != nil || !needed {
 		return err
 	}
 	s.Log.Warn("a second region has taken over, so this cluster is shut, and the changes that were not shipped are saved", "folder", feed.RemainderFolder)
-	if err := s.Door.Retire(ctx); err != nil {
+	if err := s.retireAfterForcedEnd(ctx, id); err != nil {
+		return err
+	}
+	lacking, err := s.awaitLacking(ctx)
+	if err != nil {
 		return err
 	}
 	err = s.insist(ctx, mayPass, func() error {
@@ -102,10 +139,48 @@ func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 		if _, err := sequencer.Resume(ctx, s.Store); !errors.Is(err, feed.ErrEnded) {
 			return errors.Join(errors.New("read the feed up to its end"), err)
 		}
-		return feed.BeginRemainder(ctx, s.Store, sequencer.Sequel())
+		// The changes of a shard that was only silent are in the remainder.
+		isSilence := func(g feed.Gap) bool { return g.Why == order.WhySilent }
+		return feed.BeginRemainder(ctx, s.Store, lacking, isSilence, sequencer.Sequel())
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, feed.ErrEnded) {
 		return err
 	}
 	return rest.shipToEnd(ctx, id)
+}
+
+// retireAfterForcedEnd shuts each shard as soon as it answers, and returns once all are shut.
+func (s *Shipper) retireAfterForcedEnd(ctx context.Context, id change.FeedID) error {
+	for tries := 0; ; tries++ {
+		err := s.Door.Shut(ctx)
+		if err == nil {
+			break
+		}
+		if tries%10 == 0 {
+			s.Log.Warn("the shards that answer are shut, and the changes are saved once all do: bring the others back, or run `spotkv recover`", "error", err)
+		}
+		if err := sleep(ctx, s.Interval); err != nil {
+			return err
+		}
+	}
+	if err := s.Door.Retire(ctx); err != nil {
+		return err
+	}
+	job, _, err := s.Door.Retirement(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Door.Seal(ctx, job, feed.Ending{Feed: id, Place: s.Name, Segment: s.State().Last.Number, Forced: true})
+}
+
+// awaitLacking returns the first segment that the second region has not applied, once that has said so.
+func (s *Shipper) awaitLacking(ctx context.Context) (lacking uint64, err error) {
+	err = s.insist(ctx, mayPass, func() error {
+		lacking, err = feed.Lacking(ctx, s.Store, new(s.State().Last))
+		if errors.Is(err, feed.ErrNotYet) {
+			return errors.New("the second region has not said how far it has got: let its `import --cut-over` finish, or run that again")
+		}
+		return err
+	})
+	return lacking, err
 }

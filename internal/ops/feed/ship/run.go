@@ -40,9 +40,10 @@ type run struct {
 	lastGap, gapMoment uint64
 	// trouble is the latest failure of a shard in this round.
 	trouble error
-	// shutAt is the sequencer's moment when the cluster was first seen to be retired, or zero. doorSeen gets each look.
-	shutAt   uint64
-	doorSeen chan bool
+	// retirement numbers the one that was last seen to be in force, and shutAt is the sequencer's moment when that was first seen.
+	// Both are zero without one. doorSeen gets each look.
+	retirement, shutAt uint64
+	doorSeen           chan uint64
 
 	// answers is filled by the cluster's goroutine, which must never wait.
 	inbox    sync.Mutex
@@ -85,8 +86,8 @@ func (r *run) loop(ctx context.Context) (err error) {
 			err = r.takeAnswers()
 		case err = <-r.written:
 			err = r.endWrite(err)
-		case retired := <-r.doorSeen:
-			r.noteDoor(retired)
+		case job := <-r.doorSeen:
+			r.noteDoor(job)
 		case <-r.ticker.C:
 			r.pace.ticks = int(time.Since(r.began) / r.pace.tick())
 			if r.pace.over() {
@@ -250,8 +251,14 @@ func (r *run) cutIfDue(ctx context.Context) {
 	}
 	segment.End = r.mayEnd(segment)
 	r.writing, r.due = segment, false
+	retirement := r.retirement
 	go func() {
-		r.written <- r.insist(ctx, mayPass, func() error { return r.chain.Write(ctx, segment) })
+		r.written <- r.insist(ctx, mayPass, func() error {
+			if err := r.sealEnd(ctx, retirement, segment); err != nil {
+				return err
+			}
+			return r.chain.Write(ctx, segment)
+		})
 	}()
 }
 

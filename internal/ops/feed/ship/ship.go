@@ -42,6 +42,8 @@ type Shipper struct {
 	Cluster Cluster
 	Door    Door
 	Store   feed.Store
+	// Name is the store's, as an operator gives it.
+	Name string
 	// Passing reports whether a failure of the store may pass. At the start any other is fatal. Later all are tried again.
 	Passing func(error) bool
 	Log     *slog.Logger
@@ -221,7 +223,7 @@ func (s *Shipper) checkPlace(ctx context.Context, id change.FeedID) error {
 
 // ship goes on from what the place has, until that fails.
 func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
-	r := &run{Shipper: s, id: id, written: make(chan error, 1), woken: make(chan struct{}, 1), doorSeen: make(chan bool)}
+	r := &run{Shipper: s, id: id, written: make(chan error, 1), woken: make(chan struct{}, 1), doorSeen: make(chan uint64)}
 	err := s.insist(ctx, mayPass, func() (err error) {
 		r.sequencer = order.New(s.Cluster.Spec(), id, budget)
 		if err := s.checkPlace(ctx, id); err != nil {

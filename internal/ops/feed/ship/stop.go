@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,26 +30,64 @@ func Stop(ctx context.Context, c Cluster) error {
 }
 
 // release is Stop for only those shards that keep their changes for some feed.
+// The first shard is the last, so that it shows whether this was cut short.
 func release(ctx context.Context, c Cluster, id change.FeedID) error {
-	return eachShard(c, func(shard cluster.HashRange) error {
-		keeps, err := keepsChangesFor(ctx, c, shard, id)
-		if err == nil && keeps && shard.First == 0 {
+	releaseShard := func(shard cluster.HashRange) error {
+		current, err := feedOf(ctx, c, shard)
+		if err != nil || current != id {
+			return err
+		}
+		if shard.First == 0 {
 			err = LeaveNote(ctx, c, nil)
 		}
-		if err == nil && keeps {
+		if err == nil {
 			_, err = ask(ctx, c, switchCall(shard, 0, nil))
 		}
 		return err
+	}
+	first := c.Map().At(0).HashRange
+	err := eachShard(c, func(shard cluster.HashRange) error {
+		if shard.First == 0 {
+			return nil
+		}
+		return releaseShard(shard)
 	})
+	if err != nil {
+		return err
+	}
+	return releaseShard(first) // which fails if it has split meanwhile
 }
 
-func keepsChangesFor(ctx context.Context, c Cluster, shard cluster.HashRange, id change.FeedID) (bool, error) {
+// anyKeepsChangesFor reports whether some shard keeps its changes for a feed. It fails only if it cannot tell.
+func anyKeepsChangesFor(ctx context.Context, c Cluster, id change.FeedID) (bool, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var found atomic.Bool
+	err := eachShard(c, func(shard cluster.HashRange) error {
+		if found.Load() {
+			return nil
+		}
+		current, err := feedOf(ctx, c, shard)
+		if err == nil && current == id {
+			found.Store(true)
+			stop()
+		}
+		return err
+	})
+	if found.Load() {
+		return true, nil
+	}
+	return false, err
+}
+
+// feedOf returns the feed for which a shard keeps its changes, or zero.
+func feedOf(ctx context.Context, c Cluster, shard cluster.HashRange) (change.FeedID, error) {
 	body, err := send(ctx, c, router.Call{To: shard, AtLeader: true, Operator: true, Body: change.Fetch{}.Encode()})
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	page, err := change.DecodePage(body)
-	return page.Feed == id, err
+	return page.Feed, err
 }
 
 func eachShard(c Cluster, do func(cluster.HashRange) error) error {

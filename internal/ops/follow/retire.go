@@ -1,0 +1,150 @@
+package follow
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
+)
+
+// A cluster that is cut over to another store is retired: all its shards are shut, under one job. The home shard keeps a record
+// of that job, which changes only by compare-and-swap. So a shipper's sealing of the end and an operator's calling off
+// are in one order, and the later of the two sees the earlier. docs/replication.md has the argument.
+
+// shutsAtOnce is high, since a shard that is down keeps its place for a whole hold.
+const shutsAtOnce = 4096
+
+// ErrRetired refuses Abandon, since only CallOff makes sure that the other store stays shut.
+var ErrRetired = errors.New("the cluster has been cut over to another store")
+
+// Shut tries once to stop the writes of each shard, whichever others are down. It returns the first failure.
+// Only Retire makes that a retirement.
+func (t *Target) Shut(ctx context.Context) (failure error) {
+	var mu sync.Mutex
+	once := &Target{Cluster: t.Cluster, Parallel: shutsAtOnce, Tell: t.Tell}
+	err := once.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		pact, err := once.pactAt(ctx, shard)
+		if err == nil && pact.Stage == ingest.Open {
+			_, err = once.ask(ctx, shard, true, retiredPact(pact.Job+1).Enter())
+		}
+		if errors.Is(err, cluster.ErrSplit) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		failure = cmp.Or(failure, err)
+		return nil
+	})
+	return cmp.Or(err, failure)
+}
+
+func retiredPact(job uint64) *ingest.Pact {
+	return &ingest.Pact{Job: job, Runner: job, Stage: ingest.Retired}
+}
+
+// Retire stops the writes of a cluster that is being cut over to another. It changes nothing unless every shard answers.
+// It is safe to repeat, and CallOff undoes it.
+func (t *Target) Retire(ctx context.Context) error {
+	pacts, err := t.pacts(ctx)
+	if err != nil {
+		return err
+	}
+	job := latestJob(pacts)
+	held, err := t.holdRecord(ctx, job)
+	if err != nil {
+		return err
+	}
+	ended := held.CalledOff
+	for _, pact := range pacts {
+		switch {
+		case pact.Job < job || pact.Stage == ingest.Retired:
+		case pact.Stage == ingest.Open || job == 0: // with no job, only a recovery has shut the shard
+			ended = true
+		default:
+			return errors.New("the cluster itself follows another source, and takes no writes")
+		}
+	}
+	if ended {
+		job++
+	}
+	return t.enterHomeLast(ctx, *retiredPact(job))
+}
+
+func latestJob(pacts []ingest.Pact) uint64 {
+	return slices.MaxFunc(pacts, func(a, b ingest.Pact) int { return cmp.Compare(a.Job, b.Job) }).Job
+}
+
+// holdRecord reads the home's record of a job.
+func (t *Target) holdRecord(ctx context.Context, job uint64) (*turn, error) {
+	held := &turn{to: t, job: job}
+	return held, held.read(ctx)
+}
+
+// replaceRecord reports false if another process has written the record since it was read. It then holds that one's.
+func (t *turn) replaceRecord(ctx context.Context, next record) (bool, error) {
+	next.Job = t.job
+	encoded := codec.Marshal(next)
+	err := t.swap(ctx, ingest.SwapCutOver(t.stored, encoded, nil))
+	return bytes.Equal(t.stored, encoded), err
+}
+
+// Retirement returns the job under which the home is retired, or zero if it is not, or if that has been called off.
+// End is nil until a shipper has sealed it.
+func (t *Target) Retirement(ctx context.Context) (job uint64, end *feed.Ending, err error) {
+	pact, err := t.pactAt(ctx, home)
+	if err != nil || pact.Stage != ingest.Retired {
+		return 0, nil, err
+	}
+	held, err := t.holdRecord(ctx, pact.Job)
+	if err != nil || held.CalledOff {
+		return 0, nil, err
+	}
+	return pact.Job, held.End, nil
+}
+
+// Seal records the end that a shipper is about to write for a retirement. It fails with feed.ErrCalledOff if that is over.
+func (t *Target) Seal(ctx context.Context, job uint64, end feed.Ending) error {
+	held, err := t.holdRecord(ctx, job)
+	for sealed := false; err == nil && !sealed; {
+		if held.CalledOff {
+			return feed.ErrCalledOff
+		}
+		if held.End != nil && held.End.Feed == end.Feed && (held.End.Forced || (held.End.Segment > end.Segment && !end.Forced)) {
+			return nil // this shipper is late, and will find its segment taken
+		}
+		sealed, err = held.replaceRecord(ctx, record{End: &end})
+	}
+	if errors.Is(err, errOvertaken) {
+		return feed.ErrCalledOff
+	}
+	return err
+}
+
+// CallOff lets a retired cluster take writes again. If a shipper has sealed the feed's end, it first calls recall,
+// which must keep the other store shut, or fail. It returns that end, or nil if the feed goes on.
+func (t *Target) CallOff(ctx context.Context, recall func(*feed.Ending) error) (*feed.Ending, error) {
+	pacts, err := t.pacts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	held, err := t.holdRecord(ctx, latestJob(pacts))
+	for err == nil && !held.CalledOff {
+		if held.End != nil {
+			err = recall(held.End)
+		}
+		if err == nil {
+			_, err = held.replaceRecord(ctx, record{End: held.End, CalledOff: true})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return held.End, t.open(ctx, ingest.Pact{Job: held.job})
+}
