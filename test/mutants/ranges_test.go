@@ -12,7 +12,7 @@ func TestRangeMutants(t *testing.T) {
 		edit     edit
 	}{
 		"a write is repeated to the child": {simulated("TestAWriteWhoseReplyIsLostAppliesOnceAcrossASplit", "applies twice"),
-			edit{"core/router/resend.go", "	c.abandon()\n", "	c.abandon()\nif r.followSplit(c, &wire.Reply{Depth: r.Map().Range(c.Shard).Depth}) {\nreturn\n}\n"}},
+			edit{"core/router/resend.go", "	r.abandon(c)\n", "	r.abandon(c)\nif r.followSplit(c, &wire.Reply{Depth: r.Map().Range(c.Shard).Depth}) {\nreturn\n}\n"}},
 		"a write keeps its number in the child": {catcher{"core/router", "^TestAWriteThatMayHaveAppliedStays", "floor"},
 			edit{"core/router/call.go", "= r.lastSeq, to.id,", "= cmp.Or(c.seq, r.lastSeq), to.id,"}},
 		"a write that was given up goes to the child": {catcher{"core/router", "^TestAWriteThatWasGivenUpGoesToNoChild$", "want not applied"},

@@ -17,7 +17,7 @@ var unsafeTakeoverMutants = []struct {
 			e.raft.Step(&wire.ShardMessage{Kind: wire.VoteReply, From: m.ID, To: e.self, Term: term + 1})
 		}
 	`}},
-	{"a write that is taken over under a new number", notLinearizable, edit{gatewaysTakeover, "\t\t\tc.abandon()\n", `c.abandon()
+	{"a write that is taken over under a new number", notLinearizable, edit{gatewaysTakeover, "\t\t\tr.abandon(c)\n", `r.abandon(c)
 		if delete(r.calls, c.seq); c.Write {
 			s.writes.remove(writeLink, c)
 		}
@@ -32,7 +32,7 @@ var takeoverMutants = []struct {
 	edit     edit
 }{
 	{"a write that is taken over forgets its first attempt", catcher{"core/router", "^TestAWriteThatWasTakenOverMayHaveApplied$", "not applied"},
-		edit{gatewaysTakeover, "\t\t\tc.abandon()\n", "c.detach()\n"}},
+		edit{gatewaysTakeover, "\t\t\tr.abandon(c)\n", "c.detach()\n"}},
 	{"a leader that misses every roll", simulated("TestAWaitForFollowersDeposesNobody", "want none"),
 		edit{votersTakeover, "case s.Leads:\n", "case s.Leads:\nreply.Status = wire.Declined\ncase false:\n"}},
 	{"an urge that ends any term", simulated("TestAllGatewaysTogetherCauseFewElections", "terms have passed"),
@@ -42,7 +42,13 @@ var takeoverMutants = []struct {
 	{"no patience with a leader that sends a large value", simulated("TestLargeValuesOnThinLinksAreNotTakenOverAgainAndAgain", "it was taken over"),
 		edit{votersTakeover, "leader.ArrivingAt != 0", "false"}},
 	{"takeovers carry a fatal request to every voter", simulated("TestARequestThatEndsLeadersStopsAtTwo", "machines died"),
-		edit{gatewaysTakeover, " && c.casualties.mayLeave(c.peer, &r.fleet)", ""}},
+		edit{"core/router/holders.go", "\tif !hs.full() || hs.has(to) {\n", "if true {\n"}},
+	{"a request that two nodes still run goes to a third", simulated("TestASlowHarmfulRequestCostsTwoNodes", "nodes ran it"),
+		edit{"core/router/holders.go", "\tif latest == nil {\n", "if true {\n"}},
+	{"a deposed leader refuses a request that it still runs", simulated("TestASlowHarmfulRequestCostsTwoNodes", "nodes ran it"),
+		edit{"core/replica/serve/requests.go", " && f.isRunning(q) {", " && false {"}},
+	{"a request's next try forgets its holders", simulated("TestASlowHarmfulRequestCostsTwoNodes", "nodes ran it"),
+		edit{"core/router/holders.go", "\t\tc.holders = *c.Holders\n", ""}},
 	{"roll calls during an upgrade", simulated("TestBeforeFormat8OnlyVerdictsReplaceALeader", "the roll was called"),
 		edit{gatewaysTakeover, "s.cell.format < cluster.Format8", "s.cell.format < cluster.Format7"}},
 }

@@ -67,8 +67,7 @@ func (r *Router) moveCalls(p *peer) {
 	for c := p.calls.first; c != nil; {
 		next := c.links[placeLink].next
 		if len(c.Body) < wire.LargeBytes || r.fleet.quiet(p) >= mostSuspicionTimeout {
-			c.casualties.note(p, c.shard, r.fleet.silentAfter(p))
-			c.abandon()
+			r.abandon(c)
 			r.sendOrWait(c)
 		} else {
 			r.fleet.ping(p, r.fleet.pingAfter(p), vital)

@@ -268,9 +268,8 @@ func (r *Router) redirect(s *shard) {
 	for range s.attempts.len {
 		c := next
 		next = c.links[attemptLink].next
-		if c.peer != leader && c.suspect != leader.ID && !c.givenUp && c.casualties.mayLeave(c.peer, &r.fleet) {
-			c.casualties.leave(c.peer, s, r.now.Mono)
-			c.abandon()
+		if c.peer != leader && c.suspect != leader.ID && !c.givenUp && r.mayLeave(c, leader) {
+			r.abandon(c)
 			r.send(c, nil)
 		}
 	}

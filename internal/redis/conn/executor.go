@@ -247,6 +247,7 @@ func (p *pipeline) describe(o *op, r *txn.Request) {
 		r.Tag = o.hash
 	}
 	r.Persists, r.InTurn = o.patient, o.inTurn
+	r.Holders = o.holders
 	r.Fenced = p.fencesOnUndeclared(o)
 	if !o.lone && !p.waits(o) {
 		r.Waited = p.now - o.queued

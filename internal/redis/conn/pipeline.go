@@ -69,6 +69,8 @@ type op struct {
 	// forbidden means that its user has lost a right to it since it came.
 	forbidden bool
 	doubt     *doubt
+	// holders are the nodes that may have run an earlier try without answering, or nil.
+	holders *router.Holders
 	// closes means that the connection ends in place of its reply.
 	closes bool
 	// job, if not nil, is in place of a body.

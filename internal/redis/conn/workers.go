@@ -2,6 +2,7 @@ package conn
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -151,6 +152,7 @@ func (p *retrier) noteTry(o *op, err error, began time.Duration) {
 	if err == nil {
 		return
 	}
+	o.holders = cmp.Or(router.HoldersIn(err), o.holders)
 	cause, routed := errors.AsType[*router.Error](err)
 	switch {
 	case o.hasToken() && o.doubt == nil && errors.Is(err, router.ErrUnknown):

@@ -45,16 +45,25 @@ func (f *Front) answerInquiry(q *request) {
 	}
 }
 
-// blamed reports whether both nodes that went silent under a request are silent to this one too, and have not been
+// isLost reports whether one of a request's casualties is silent to this node too, or has restarted.
+func (f *Front) isLost(q *request, casualty int) bool {
+	p, boot := f.Roster.Get(q.Casualties[casualty]), q.CasualtyBoots[casualty]
+	if p == f.Roster.Self() {
+		return boot != 0 && boot != p.Boot
+	}
+	return p.Silent() || p.RestartedSince(boot)
+}
+
+// blamed reports whether both nodes that went silent under a request are lost, and have not been silent
 // since before the request began: its gateway may only have been the last to learn of a death. That
 // goes by an age which leaves out the way here, so it is no guide for a large request.
 func (f *Front) blamed(q *request) bool {
-	if q.Casualties[1] == 0 || !f.Roster.Get(q.Casualties[0]).Silent() || !f.Roster.Get(q.Casualties[1]).Silent() {
+	if q.Casualties[1] == 0 || !f.isLost(q, 0) || !f.isLost(q, 1) {
 		return false
 	}
 	first := f.Roster.Get(q.Casualties[0])
 	began := q.arrived - q.Age.Sub(0) - f.Roster.SuspicionTimeout()
-	return q.Age == 0 || q.size() >= wire.LargeBytes || first == nil || first.SilentSince >= began
+	return q.Age == 0 || q.size() >= wire.LargeBytes || first == nil || !first.Silent() || first.SilentSince >= began
 }
 
 // awaitsVerdicts reports whether it is too soon to tell that, and has both nodes checked if so.
@@ -64,10 +73,10 @@ func (f *Front) awaitsVerdicts(q *request) bool {
 		return false
 	}
 	awaits := false
-	for _, id := range q.Casualties {
+	for i, id := range q.Casualties {
 		p := f.Roster.Get(id)
 		switch {
-		case p.Silent():
+		case f.isLost(q, i):
 		case p == f.Roster.Self() || p.AnsweredSince(q.arrived):
 			return false
 		default:

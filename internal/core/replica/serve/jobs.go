@@ -128,6 +128,18 @@ func (f *Front) StartJobs() {
 	}
 }
 
+// isRunning reports whether a large or long job runs some attempt of a request. One that was cancelled still does until its worker returns.
+func (f *Front) isRunning(q *request) bool {
+	for lane := eval.Large; lane < eval.Lanes; lane++ {
+		for _, j := range f.lanes[lane].running {
+			if own := j.waiter(); own != nil && own.from == q.from && own.Seq == q.Seq {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasWorker reports whether a lane may start a job. A small node has no memory for a large and a long one at once.
 func (f *Front) hasWorker(lane eval.Lane) bool {
 	if lane > eval.Light && f.Memory.Evaluation < sideBySideBytes {
