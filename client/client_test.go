@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -117,5 +118,15 @@ func TestKeysOfAnyTagsOnceTheClusterHasFormat3(t *testing.T) {
 	}
 	if _, err := watch.Commit(t.Context(), []string{"del", "b", "c"}); !errors.Is(err, ErrConflict) {
 		t.Errorf("got %v after the watched keys changed", err)
+	}
+}
+
+func TestATransactionWithACommandThatOldNodesLackIsRefused(t *testing.T) {
+	backend := commandtest.NewCluster(1)
+	backend.Shard(0).Format = cluster.Format7
+	c := newClient(backend, 0)
+	_, err := c.Transaction(t.Context(), []string{"set", "order", "paid"}, []string{"setbit", "flags", "7", "1"})
+	if err == nil || !strings.Contains(err.Error(), "every node is upgraded") || backend.Shard(0).Keys != 0 {
+		t.Errorf("got %v, and %d keys", err, backend.Shard(0).Keys)
 	}
 }

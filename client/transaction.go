@@ -48,6 +48,9 @@ func (w *Watch) Commit(ctx context.Context, commands ...[]string) ([]any, error)
 		if err != nil {
 			return nil, err
 		}
+		if err := command.CheckQueued(args, w.client.backend.Format()); err != nil {
+			return nil, typed(err)
+		}
 		encoded[i], request.Commands = command.Append(nil, args...), append(request.Commands, args)
 		if words, size = words+len(args), size+len(encoded[i]); words > command.MaxArgs || size > command.MaxRequestBytes {
 			return nil, typed(command.ErrRequestSize)

@@ -74,7 +74,7 @@ func fetchKeys(x *Request, args Args) error {
 			return err
 		}
 	}
-	return x.Bulk(p.encoded)
+	return x.Bulk(appendImageFormat(p.encoded, x.Format))
 }
 
 // Fetched is the reply to a Fetch, in its parts.

@@ -24,6 +24,7 @@ const (
 	imageRow                 // key, value
 	imageFound               // the shards that follow were not declared
 	imageSettings            // a shard's EventKinds and the flags below, unless all are zero
+	imageFormat              // a shard's cluster.Format as bytes, and empty bytes, from format 9 on
 )
 
 // These flags say that a shard is eval.Call.Feeding, or Shut. Releases up to 0.10 read only the bits below them.
@@ -58,6 +59,15 @@ func appendImageSpan(dst []byte, s rows.Span) []byte {
 
 func appendImageRow(dst, key, value []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(append(dst, imageRow), key), value)
+}
+
+// appendImageFormat keeps an older release than the cluster's from running commands on the image, since it may do that by other rules.
+// A gateway that cannot decode an image leaves the run to a node. Those of 0.10 and 0.9 pass an item on if it has the form of a row.
+func appendImageFormat(dst []byte, format cluster.Format) []byte {
+	if format < cluster.Format9 {
+		return dst
+	}
+	return codec.AppendBytes(codec.AppendBytes(append(dst, imageFormat), codec.AppendUints(nil, uint64(format))), nil)
 }
 
 // only returns the span of one row.
@@ -153,6 +163,12 @@ func decodeImage(b []byte, spread cluster.Millis) (*image, error) {
 			m.shards = append(m.shards, s)
 		case imageSettings:
 			m.settings |= r.Uint()
+		case imageFormat:
+			format := codec.NewReader(r.Bytes())
+			r.Bytes()
+			if format.Uint() > uint64(cluster.BuildFormats.Newest) {
+				r.Fail()
+			}
 		case imageFound:
 			found = true
 		case imageSpan:

@@ -69,6 +69,8 @@ type Spec struct {
 	Summary string
 	// Number is its place in All, counted from one.
 	Number uint16
+	// LeastFormat is the first in which every node knows it, or zero if all do.
+	LeastFormat cluster.Format
 
 	run   func(*Request, Args) error // nil if a gateway answers
 	block func(Args) (*Block, error)
@@ -101,6 +103,7 @@ func init() {
 			}
 		}
 	}
+	noteFormats()
 }
 
 // RegisterHidden adds a command that only spotkv's own programs send. Another package calls it from its init.

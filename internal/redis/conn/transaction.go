@@ -86,6 +86,9 @@ func (c *session) queue(spec *command.Spec, args command.Args) error {
 	if !spec.OnShard() {
 		return command.Errorf("Command '%s' not allowed inside a transaction", spec.Name)
 	}
+	if err := command.CheckQueued(args, c.shared.Backend.Format()); err != nil {
+		return err
+	}
 	if spec.Name == "select" {
 		// Queued, it would fail by itself and leave the rest to run in the wrong database.
 		db, err := command.ParseDB(args[1])
