@@ -35,6 +35,7 @@ const Format8 Format = 8
 //   - the row with the hashes that a recovered shard has lost, and the command _regained
 //   - the marks between the requests of a share, and the whole values that a transaction then stages for the feed
 //   - a gateway's token on a request that names no key
+//   - the item of an image that names the format
 const Format9 Format = 9
 
 // Formats is the range that a release can work in.
