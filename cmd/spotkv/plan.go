@@ -72,7 +72,7 @@ func (c *planCommand) costs() (estimate.Costs, error) {
 func printEstimate(p estimate.Plan) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
 	row := func(name, what string, dollars float64) {
-		fmt.Fprintf(table, "%s\t%s\t%10s\n", name, what, "$"+humanize.Comma(int64(math.Round(dollars))))
+		fmt.Fprintf(table, "%s\t%s\t%10s\n", name, what, "$"+humanize.Commaf(math.Round(dollars)))
 	}
 	machines := func(g estimate.Group) string { return humanize.Comma(int64(g.Count)) + " " + g.Type }
 	row("Spot nodes", fmt.Sprintf("%s or like types, in %d pools", machines(p.Spot), p.Pools), p.Spot.Dollars)

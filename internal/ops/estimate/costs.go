@@ -2,10 +2,12 @@ package estimate
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -51,12 +53,29 @@ func ReadCosts(changes []byte) (Costs, error) {
 			return costs, err
 		}
 		var more any
-		_ = decoder.Decode(&more)
-		if more != nil {
+		err = decoder.Decode(&more)
+		if more != nil || (err != nil && !errors.Is(err, io.EOF)) {
 			return costs, errors.New("the file holds more than one YAML document")
 		}
 	}
-	return costs, costs.check()
+	var tree yaml.Node
+	return costs, cmp.Or(yaml.Unmarshal(changes, &tree), refuseOctal(&tree), costs.check())
+}
+
+var leadingZero = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
+
+// refuseOctal finds a whole number with a leading zero, which YAML would read in base 8.
+func refuseOctal(node *yaml.Node) error {
+	if node.Tag == "!!int" && leadingZero.MatchString(node.Value) {
+		return fmt.Errorf("line %d: write %s without its leading zero", node.Line, node.Value)
+	}
+	for _, child := range node.Content {
+		err := refuseOctal(child)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Costs) check() error {

@@ -57,6 +57,8 @@ func TestBadInputIsNamed(t *testing.T) {
 		"machines: []":                    "no machines",
 		"machines: [{name: a, cores: 2}]": "machine 1",
 		"zone_gb: 1\n---\nzone_gb: 2":     "more than one",
+		"zone_gb: 1\n---\n[":              "more than one",
+		"zone_gb: 0474":                   "leading zero",
 	} {
 		_, err := ReadCosts([]byte(text))
 		if err == nil || !strings.Contains(err.Error(), want) {
