@@ -151,6 +151,9 @@ func logShortages(log *slog.Logger, last, plan autoscale.Plan) {
 	if !slices.Equal(last.Dry, plan.Dry) {
 		log.Info("the dry groups have changed", "dry", plan.Dry)
 	}
+	if len(plan.Late) > 0 && !slices.Equal(last.Late, plan.Late) {
+		log.Warn("these machines are no node of the cluster: they get replacements, and are left for you to mend or end", "machines", plan.Late)
+	}
 	if plan.Withheld > last.Withheld {
 		log.Warn("--max-machines leaves out machines that are needed", "machines", plan.Withheld)
 	}

@@ -79,6 +79,8 @@ type Plan struct {
 	Steps []Step
 	// Dry names the groups whose orders go unfilled.
 	Dry []string
+	// Late names the machines that are no node of the cluster, and have had the time to join.
+	Late []string
 	// Withheld counts the machines that MaxMachines leaves out.
 	Withheld int
 	// LostSeeds counts the seeds that no group replaces by its minimum. A stand-in does not bring back a seed's address.
@@ -111,8 +113,9 @@ func (p *Policy) Decide(now time.Time, status *admin.Status, groups []Group) (*P
 	ordered, withheld := sizes(pools, p.MaxMachines)
 	plan.Withheld = withheld
 	for _, pool := range pools {
+		plan.Late = append(plan.Late, pool.late...)
 		if ordered[pool] > pool.Size || p.refused[pool.Name] > 0 {
-			why := fmt.Sprintf("%d should stay, %d do, and %d are leaving", pool.target, len(pool.staying), len(pool.leaving))
+			why := fmt.Sprintf("%d should stay, %d do, and %d are leaving", pool.target, len(pool.staying), pool.unusable())
 			plan.Steps = append(plan.Steps, Step{Verb: Grow, Group: pool.Name, Size: ordered[pool], Why: why})
 		}
 	}
@@ -187,8 +190,9 @@ func (p *Policy) findDry(now time.Time, pools []*pool) (dry []string) {
 	p.unfilled = p.unfilled.observe(now, unfilled)
 	p.unjoined = p.unjoined.observe(now, unjoined)
 	for _, pool := range pools {
-		late := func(machine string) bool { return p.unjoined.lasted(machine, now, p.DryAfter) }
-		pool.dry = p.unfilled.lasted(pool.Name, now, p.DryAfter) || slices.ContainsFunc(pool.strangers, late)
+		mayBeBooting := func(machine string) bool { return !p.unjoined.lasted(machine, now, p.DryAfter) }
+		pool.late = slices.DeleteFunc(slices.Clone(pool.strangers), mayBeBooting)
+		pool.dry = p.unfilled.lasted(pool.Name, now, p.DryAfter) || len(pool.late) > 0
 		if pool.dry {
 			dry = append(dry, pool.Name)
 		}

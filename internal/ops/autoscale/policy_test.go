@@ -226,3 +226,18 @@ func TestACommandGetsItsWordsWholeAndItsMistakesNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatTheClusterHasForgottenIsReplacedAndNamed(t *testing.T) {
+	story(t, func(w *world, loops ...*Loop) {
+		w.run(time.Minute, loops...)
+		forgotten := w.in("spot0")
+		for _, m := range forgotten {
+			m.joins = time.Time{}
+		}
+		plan := w.run(30*time.Minute, loops...)
+		working := slices.DeleteFunc(w.in("spot0"), func(m *machine) bool { return !passed(m.joins) })
+		if len(working) < 4 || len(w.in("spot0")) != len(working)+len(forgotten) || len(plan.Late) != len(forgotten) {
+			t.Errorf("%d of the pool's %d machines work, and %v are named", len(working), len(w.in("spot0")), plan.Late)
+		}
+	})
+}

@@ -25,6 +25,8 @@ type pool struct {
 	// A leaving machine is doomed, draining, ailing or silent. A stranger has not joined, and may be booting.
 	staying, leaving []member
 	strangers        []string
+	// late are the strangers that should have joined long ago. They may be dead nodes that the cluster has forgotten.
+	late []string
 	// wanted is what the status asks of it, and target how many should stay once other pools' shortages are counted.
 	wanted, target int
 	// dry means that the cloud does not fill its orders.
@@ -99,6 +101,9 @@ func nodesByWord(status *admin.Status) (nodes map[string]*wire.MachineStatus, sh
 
 // known counts the machines that are nodes of this cluster.
 func (p *pool) known() int { return len(p.staying) + len(p.leaving) }
+
+// unusable counts the machines that get a replacement. Late ones get only one each, since the replacements may not join either.
+func (p *pool) unusable() int { return len(p.leaving) + min(len(p.late), p.target) }
 
 func (p *pool) add(name string, node *wire.MachineStatus) {
 	switch {

@@ -73,8 +73,8 @@ func sizes(pools []*pool, limit int) (ordered map[*pool]int, withheld int) {
 	for {
 		var neediest *pool
 		for _, p := range pools {
-			needs := ordered[p] < min(p.target+len(p.leaving), p.Max)
-			if needs && (neediest == nil || ordered[p]-len(p.leaving) < ordered[neediest]-len(neediest.leaving)) {
+			needs := ordered[p] < min(p.target+p.unusable(), p.Max)
+			if needs && (neediest == nil || ordered[p]-p.unusable() < ordered[neediest]-neediest.unusable()) {
 				neediest = p
 			}
 		}
@@ -85,7 +85,7 @@ func sizes(pools []*pool, limit int) (ordered map[*pool]int, withheld int) {
 		total++
 	}
 	for _, p := range pools {
-		withheld += max(min(p.target+len(p.leaving), p.Max)-ordered[p], 0)
+		withheld += max(min(p.target+p.unusable(), p.Max)-ordered[p], 0)
 	}
 	return ordered, withheld
 }
