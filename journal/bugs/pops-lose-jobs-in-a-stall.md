@@ -13,5 +13,5 @@ A socket.io server exited as it saved a session.
 
 **Cost.** A token for each pop.
 
-**Test.** `TestNoCommandTakesAJobBehindAnError`, `TestOnlyItsKindOrASettingMakesAWriteWait` and `TestDefaultPatternsCoverTheLibrariesKeys`. The scripts are `blocking_pop_loses_jobs_in_a_stall`, `sidekiq_defaults_drop_scheduled_jobs`, `celery_on_a_named_queue_quits` and `socket_io_exits_on_saving_a_session`.
+**Test.** `TestNoCommandTakesAJobBehindAnError`, `TestOnlyItsKindOrASettingMakesAWriteWait` and `TestDefaultPatternsCoverTheLibrariesKeys`. The scripts are `blocking_pop_loses_jobs_in_a_stall`, `sidekiq_defaults_drop_scheduled_jobs`, `celery_on_a_named_queue_quits`, `celery_control_meets_a_stall` and `socket_io_exits_on_saving_a_session`.
 `sidekiq_drops_scheduled_jobs` and `workers_go_on` are back on default settings.

@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	// GoneAfter is how long after its last report a gateway no longer counts as running.
+	// GoneAfter is how long the board must have heard others, and not a gateway's report, before that no longer counts as running.
 	GoneAfter = wire.UsageInterval * 3 / 2
+	// After a silence of over longestGap, the board may have stood still or been cut off. An asker repeats its question sooner.
+	longestGap = 500 * time.Millisecond
+	// A gateway is also gone once the board has heard for forgetAfter without it, with each silence counted as longestGap at most.
+	forgetAfter = 10 * time.Second
 	// AllRoom bounds the answers to one question together.
 	AllRoom = 16 << 20
 
@@ -29,26 +33,36 @@ const (
 
 // Board is a planner's.
 type Board struct {
-	began    time.Duration
-	reported map[cluster.NodeID]time.Duration
-	spent    budget.Bucket
-	send     func(cluster.NodeID, wire.Control)
+	began time.Duration
+	// heardAt is when the last message came, and hearsSince when the last silence ended. heardFor is the time between messages in all: see forgetAfter.
+	heardAt, hearsSince, heardFor time.Duration
+	reported                      map[cluster.NodeID]report
+	spent                         budget.Bucket
+	send                          func(cluster.NodeID, wire.Control)
 }
+
+// report is when a gateway last reported, and the board's heardFor then.
+type report struct{ at, heardFor time.Duration }
 
 // New returns the board of a node that has just begun to plan.
 func New(now time.Duration, send func(cluster.NodeID, wire.Control)) *Board {
-	return &Board{began: now, reported: map[cluster.NodeID]time.Duration{}, spent: budget.Bucket{Rate: bytesASecond, Filled: now}, send: send}
+	return &Board{began: now, heardAt: now, hearsSince: now, reported: map[cluster.NodeID]report{}, spent: budget.Bucket{Rate: bytesASecond, Filled: now}, send: send}
 }
 
 // Receive takes a gateway's Usage, Question or Answer.
 func (b *Board) Receive(now time.Duration, from cluster.NodeID, message wire.Control) {
+	if now-b.heardAt > longestGap {
+		b.hearsSince = now
+	}
+	b.heardFor += min(now-b.heardAt, longestGap)
+	b.heardAt = now
 	switch m := message.(type) {
 	case *wire.Usage:
 		if len(b.reported) == mostGateways {
 			b.forgetGone(now)
 		}
 		if m.Answers && len(b.reported) < mostGateways {
-			b.reported[from] = now
+			b.reported[from] = report{now, b.heardFor}
 		}
 	case *wire.Question:
 		b.passQuestion(now, from, m)
@@ -62,7 +76,9 @@ func (b *Board) Receive(now time.Duration, from cluster.NodeID, message wire.Con
 }
 
 func (b *Board) forgetGone(now time.Duration) {
-	maps.DeleteFunc(b.reported, func(_ cluster.NodeID, at time.Duration) bool { return now-at > GoneAfter })
+	maps.DeleteFunc(b.reported, func(_ cluster.NodeID, r report) bool {
+		return now-max(r.at, b.hearsSince) > GoneAfter || b.heardFor-r.heardFor > forgetAfter
+	})
 }
 
 // passQuestion drops the question while the board may not know every gateway yet, or has passed on too much. The asker repeats it.

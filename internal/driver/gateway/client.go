@@ -220,6 +220,10 @@ func (c *client) Work(job func(conn.Caller)) {
 func (c *client) Traffic() conn.Traffic {
 	t := trafficOf(c.socket)
 	t.Received, t.WriteBegan = max(t.Received, c.meter.to.Load()), time.Duration(c.writeBegan.Load())
+	t.Deciphered = t.Received
+	if c.isSecured() {
+		t.Deciphered, t.EndsLikeAlert = c.meter.deciphered(), c.endsLikeAlert(t.Unread)
+	}
 	return t
 }
 

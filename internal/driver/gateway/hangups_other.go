@@ -34,3 +34,5 @@ func segmentOf(net.Conn) int { return 0 }
 func sound(net.Conn) (undo func()) { return func() {} }
 
 func trafficOf(net.Conn) conn.Traffic { return conn.Traffic{} }
+
+func peek(net.Conn, []byte) int { return 0 }

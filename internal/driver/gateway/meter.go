@@ -112,6 +112,14 @@ func (m *meter) hasInput() bool { return m.polled.HasInput() || m.holdsRecords()
 
 func (m *meter) holdsRecords() bool { return m.records != nil && m.records.unread > 0 }
 
+// deciphered returns a place in the stream before which TLS has handed out every whole record. It reads the socket only when it has none left.
+func (m *meter) deciphered() uint64 {
+	if m.holdsRecords() {
+		return m.from.Load()
+	}
+	return m.to.Load()
+}
+
 func (m *meter) inRecord() bool { return m.records != nil && m.records.midway() }
 
 func (m *meter) afterFullPacket() bool {
@@ -127,6 +135,11 @@ type records struct {
 }
 
 func (r *records) midway() bool { return r.filled+r.left > 0 }
+
+// endsLikeAlert reports whether the last record so far is whole, and may be an alert.
+func (r *records) endsLikeAlert() bool {
+	return !r.midway() && (r.header[0] == alertType || binary.BigEndian.Uint16(r.header[3:]) == sealedAlertBytes)
+}
 
 func (r *records) pass(b []byte) {
 	for len(b) > 0 {

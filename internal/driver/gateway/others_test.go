@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/core/switchboard"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // planner connects gateways in a bubble by a real switchboard.
@@ -193,4 +195,49 @@ func TestInfoCountsHitsCommandsAndErrors(t *testing.T) {
 	if got := strings.Join(names, " "); got != "json.get monitor" {
 		t.Errorf("the absent commands are %s", got)
 	}
+}
+
+func TestAKillIsAnsweredOnlyOnceItsVictimsWritesHaveEnded(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		var landed atomic.Bool
+		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+			time.Sleep(time.Second)
+			defer landed.Store(true)
+			return apply()
+		}), Options{})
+		defer stop()
+		admin, victim := dial(), dial().named("victim")
+		victim.block("incr n")
+		admin.send("client kill name victim")
+		admin.expect("1")
+		if !landed.Load() {
+			t.Error("the write is still under way")
+		}
+		admin.expectClients("name victim")
+	})
+}
+
+func TestAListShowsWhatClientsAreDoing(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the subscriber's last call
+		dial, stop := servePipesOver(t, commandtest.NewCluster(4), Options{})
+		defer stop()
+		admin, listener := dial(), dial().named("listener")
+		listener.do("subscribe", "news")
+		dial().named("checkout").do("multi")
+		dial().named("worker").block("blpop jobs 0")
+		for range 10 {
+			time.Sleep(time.Second)
+			admin.do("publish", "news", "more")
+			listener.read()
+		}
+		admin.expectClients("idle 5", "checkout", "worker")
+		for name, flags := range map[string]string{"listener": "P", "checkout": "x", "worker": "b"} {
+			if line := string(admin.do("client", "list", "name", name).Text); !strings.Contains(line, " flags="+flags+" ") {
+				t.Error(line)
+			}
+		}
+		admin.send("client kill user nobody")
+		admin.expect("-ERR No such user 'nobody'")
+	})
 }

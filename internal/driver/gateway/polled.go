@@ -71,6 +71,11 @@ func (c *client) tryRead() (in input) {
 	if c.wanted.Space == nil || !c.inCrew() || !c.meter.hasInput() {
 		return in
 	}
+	secured := c.isSecured()
+	if secured && !c.conn.AtRest() {
+		c.server.lookout.deciphering.RLock()
+		defer c.server.lookout.deciphering.RUnlock()
+	}
 	passedOver := c.rest.end()
 	before := c.meter.to.Load()
 	in = c.read(c.wanted)
@@ -79,6 +84,9 @@ func (c *client) tryRead() (in input) {
 	}
 	if int(c.meter.to.Load()-before)+c.meter.left >= conn.BacklogBytes {
 		in.backloggedSince = passedOver
+	}
+	if secured {
+		c.noteAlert(&in, passedOver)
 	}
 	return in
 }

@@ -33,9 +33,13 @@ func (c *corked) Write(b []byte) (int, error) {
 
 // startSecured returns a gateway's address, and a way to connect a client that has had its first reply.
 func startSecured(t *testing.T) (addr string, connect func() (*peer, *corked)) {
+	return startSecuredOver(t, commandtest.NewCluster(4))
+}
+
+func startSecuredOver(t *testing.T, backend Backend) (addr string, connect func() (*peer, *corked)) {
 	issuer := httptest.NewTLSServer(nil) // for its certificate
 	t.Cleanup(issuer.Close)
-	addr, _ = start(t, commandtest.NewCluster(4), Options{TLS: &tls.Config{Certificates: issuer.TLS.Certificates}})
+	addr, _ = start(t, backend, Options{TLS: &tls.Config{Certificates: issuer.TLS.Certificates}})
 	return addr, func() (*peer, *corked) {
 		p := dial(t, addr)
 		beneath := &corked{Conn: p.Conn}
@@ -95,4 +99,55 @@ func TestATLSClientHasNoGoroutineAfterItsHandshake(t *testing.T) {
 		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1)
 		return !strings.Contains(stacks.String(), "gateway.(*client)")
 	})
+}
+
+// The client keeps its socket open, as Python's asyncio does until the gateway has closed too.
+func TestAWriteDoesNotFollowALaterOneAfterAnAlertHasClosedItsConnection(t *testing.T) {
+	for _, count := range []int{3, 1500} {
+		backend, arrived, release := gated()
+		_, connect := startSecuredOver(t, backend)
+		old, _ := connect()
+		fresh, _ := connect()
+		old.send("get slow", "dbsize")
+		<-arrived
+		old.send(append(numbered(count, "set item%d 1"), "set cart old")...)
+		if err := old.Conn.(*tls.Conn).CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+		fresh.do("set", "cart", "new")
+		close(release)
+		for range count + 3 {
+			old.read()
+		}
+		fresh.send("get cart")
+		fresh.expect("$new")
+	}
+}
+
+func TestARecordThatLooksLikeAnAlertClosesNothing(t *testing.T) {
+	_, connect := startSecured(t)
+	p, beneath := connect()
+	for i := range 20 {
+		beneath.shut, beneath.kept = true, nil
+		p.write([]byte("incr n"))
+		p.write([]byte("\r\n"))
+		_, _ = beneath.Conn.Write(beneath.kept)
+		p.expect(strconv.Itoa(i + 1))
+	}
+}
+
+func TestAnAlertIsToldFromACommandByItsFraming(t *testing.T) {
+	_, connect := startSecured(t)
+	p, beneath := connect()
+	var framing records
+	beneath.shut = true
+	p.send("ping")
+	if framing.pass(beneath.kept); framing.endsLikeAlert() {
+		t.Error("a command passes for an alert")
+	}
+	beneath.kept = nil
+	_ = p.Conn.(*tls.Conn).CloseWrite()
+	if framing.pass(beneath.kept); !framing.endsLikeAlert() {
+		t.Error("an alert passes for a command")
+	}
 }

@@ -206,6 +206,9 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	defer context.AfterFunc(ctx, closePorts)()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
+	beating, stopBeating := context.WithCancel(context.WithoutCancel(ctx)) // which outlasts the drain
+	defer stopBeating()
+	go s.beat(beating)
 	go s.dropHoarders(serving)
 	go s.reportUsage(serving)
 	go s.others.listen(serving, o.FromPlanner, s.shared.AnswerOther)
@@ -217,6 +220,19 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	accepting.Wait()
 	s.drain()
 	return nil
+}
+
+// beat lets the connections tell a pause of the process, until the context ends.
+func (s *server) beat(ctx context.Context) {
+	ticks := time.Tick(conn.BeatEvery)
+	for {
+		s.shared.Beat()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
 }
 
 // drain returns once every connection has ended, or at the limit.

@@ -46,16 +46,27 @@ type sight struct {
 
 func (t Traffic) patience() time.Duration { return 2*t.RoundTrip + probeSlack }
 
+// mayHideClose reports whether a close can be behind the input that has yet to be read.
+func (t Traffic) mayHideClose() bool { return t.Unread >= BacklogBytes || t.EndsLikeAlert }
+
 // recheck looks at the connection's own socket before calls start, unless that was done just now.
+// A look may have spared a client that has closed, so it never counts for a command that takes a job.
 func (p *pipeline) recheck() {
 	p.readClock()
-	if p.hungUp || p.now-p.sight.checked < FreshFor {
+	if p.takers > 0 || p.now-p.sight.checked >= FreshFor {
+		p.checkSocket()
+	}
+}
+
+func (p *pipeline) checkSocket() {
+	if p.hungUp {
 		return
 	}
 	p.sight.checked = p.now
-	if t := p.host.Traffic(); t.Closed {
+	t := p.host.Traffic()
+	if t.Closed {
 		p.hangUp()
-	} else if t.Unread >= BacklogBytes {
+	} else if t.mayHideClose() {
 		p.goBlind()
 	}
 }
@@ -89,7 +100,7 @@ func (p *pipeline) checkCalm() {
 	if t.Closed && !p.hungUp {
 		p.hangUp()
 	}
-	if t.Received-s.calmFrom >= BacklogBytes || t.Unread >= BacklogBytes {
+	if t.Received-s.calmFrom >= BacklogBytes || t.mayHideClose() {
 		s.blind.Store(true)
 		s.streams = true
 		p.watchForCalm()

@@ -28,6 +28,9 @@ type blocker struct {
 	since, deadline time.Duration
 	// sure means that its keys have been found empty since then. Only so may it reply nil.
 	sure bool
+	// Until then it looks at them at lookDue. yielded means that such a look has found something, and left that to the line.
+	lookDue time.Duration
+	yielded bool
 }
 
 // block is forward for a command that may block.
@@ -49,6 +52,7 @@ func (c *session) block(spec *command.Spec, args command.Args) error {
 		if b.since = c.pipe.shared.Mono(); block.Timeout > 0 {
 			b.deadline = b.since + block.Timeout
 		}
+		b.lookDue = b.since + lookAfter
 		c.shared.blocked.Add(1)
 		c.pipe.volley.beginWait(c.pipe, block.Timeout)
 		c.shared.lines.Arrive(&b.seat)
@@ -111,12 +115,20 @@ func (b *blocker) start() {
 	for _, w := range b.block.Waits {
 		b.seat.Keys = append(b.seat.Keys, waiting.Key{Tag: cluster.Hash(w.Key), Body: w.Body(b.tx.db)})
 	}
-	switch sight := b.shared.lines.Look(b.seat.Keys); {
-	case sight.Awaited && b.block.Look != nil:
+	sight := b.shared.lines.Look(b.seat.Keys)
+	switch {
+	case b.block.Look == nil:
+		b.try()
+		return
+	case sight.Awaited:
 		b.wait()
-	case b.block.Look != nil && (sight.Watched || (b.seat.Spans && (b.block.First == nil || b.poppedLater))):
+		return
+	case !b.seat.Spans: // or another shard's stall would hold up the line
+		b.shared.lines.Claim(&b.seat)
+	}
+	if sight.Watched || (b.seat.Spans && (b.block.First == nil || b.poppedLater)) {
 		b.look()
-	default:
+	} else {
 		b.try()
 	}
 }
@@ -132,7 +144,12 @@ func (b *blocker) ask(o op, args command.Args, mutes func(reply []byte) bool, th
 		muted = mutes(reply)
 		return muted
 	}
-	o.stalls = func() { b.shared.lines.Leave(&b.seat) }
+	o.stalls = func(alone bool) {
+		b.shared.lines.Leave(&b.seat)
+		if alone {
+			b.shared.lines.Release(&b.seat)
+		}
+	}
 	b.came, b.began = b.pipe.now, b.pipe.now // so the wait is not slowness, and uses up no hold
 	b.submit(o, args, func() {
 		if b.shared.lines.Leave(&b.seat); muted {
@@ -225,7 +242,7 @@ func (p *pipeline) dismissed() bool { return p.hungUp || p.in.closed || p.failsA
 func (b *blocker) wait() {
 	until := b.deadline
 	if !b.sure { // a key of the wrong type wakes nobody
-		until = min(until, b.since+lookAfter)
+		until = min(until, b.lookDue)
 	}
 	over := func() bool {
 		return b.seat.Called() || b.pipe.dismissed() || b.pipe.now >= until || b.revoked() || b.login.user.Check(b.spec, b.args) != nil
@@ -234,6 +251,7 @@ func (b *blocker) wait() {
 		b.finish(nil, errTooManyWaits)
 		return
 	}
+	b.shared.lines.Release(&b.seat)
 	b.pausedUntil = until
 	b.await(over, b.waited)
 }
@@ -249,12 +267,19 @@ func (b *blocker) waited() {
 		return
 	}
 	b.sure = b.sure || lines.Look(b.seat.Keys).EmptyAt > b.since
-	switch lines.Leave(&b.seat); {
+	keepsTurn := !b.sure && !b.yielded && !b.seat.Spans && !timedOut
+	if keepsTurn {
+		lines.Claim(&b.seat)
+	}
+	lines.Leave(&b.seat)
+	switch {
 	case b.pipe.dismissed(): // libraries send it again on a new connection, where an error would reach the application
 		b.quitting = true
 		b.finish(nil, nil)
 	case denied != nil:
 		b.finish(nil, denied)
+	case keepsTurn:
+		b.lookAt(b.block.Look, b.yield, b.foundEmpty)
 	case !b.sure:
 		b.look()
 	case timedOut:
@@ -264,7 +289,15 @@ func (b *blocker) waited() {
 	}
 }
 
+// yield is for a command that has found something, though it was not called. That may be a job that
+// has come during a stall, and is due to an earlier waiter. If it is still there after another wait, it is not.
+func (b *blocker) yield() {
+	b.yielded, b.lookDue = true, b.pipe.now+lookAfter
+	b.wait()
+}
+
 func (b *blocker) finish(reply []byte, err error) {
+	b.shared.lines.Release(&b.seat)
 	b.blocking = false
 	b.pipe.volley.endWait(b.pipe.now)
 	b.shared.blocked.Add(-1)

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -15,19 +16,42 @@ import (
 
 // CLIENT LIST and CLIENT KILL, as each gateway runs them on its own connections.
 
-// lastCommand is a connection's latest command, and the second in which it came. Any goroutine may read it.
-type lastCommand struct{ packed atomic.Int64 }
+// activity is what a connection is doing, as of its last turn. Any goroutine may read it.
+type activity struct {
+	// command is the Number of its latest command, and second is when it last sent or got anything.
+	command, second atomic.Int64
+	states          atomic.Int64
+}
 
-func (l *lastCommand) set(number uint16, now time.Duration) {
-	packed := int64(now/time.Second)<<16 | int64(number)
-	if l.packed.Load() != packed { // a load is far cheaper than a store
-		l.packed.Store(packed)
+// The states of an activity.
+const (
+	inTransaction = 1 << iota
+	isBlocked
+)
+
+// update spares most stores, since a load is far cheaper.
+func update(field *atomic.Int64, value int64) {
+	if field.Load() != value {
+		field.Store(value)
 	}
 }
 
-func (l *lastCommand) get() (number uint16, at time.Duration) {
-	packed := l.packed.Load()
-	return uint16(packed), time.Duration(packed>>16) * time.Second
+func (a *activity) noteCommand(number uint16, now time.Duration) {
+	update(&a.command, int64(number))
+	a.noteTraffic(now)
+}
+
+func (a *activity) noteTraffic(now time.Duration) { update(&a.second, int64(now/time.Second)) }
+
+func (a *activity) noteStates(s *session) {
+	var states int64
+	if s.tx.open {
+		states |= inTransaction
+	}
+	if s.blocking {
+		states |= isBlocked
+	}
+	update(&a.states, states)
 }
 
 // clientView is what CLIENT LIST shows of a connection.
@@ -38,6 +62,7 @@ type clientView struct {
 	userName        string
 	age, idle       int64 // seconds
 	subs            [3]int
+	states          int64
 	lastCommandName string
 }
 
@@ -47,7 +72,8 @@ func viewOf(p *pipeline, now time.Duration) *clientView {
 	if v.user != nil {
 		v.userName = v.user.Name
 	}
-	number, at := p.lastCommand.get()
+	number, at := uint16(p.activity.command.Load()), time.Duration(p.activity.second.Load())*time.Second
+	v.states = p.activity.states.Load()
 	if number != 0 {
 		v.lastCommandName = command.Numbered(number).Name
 	}
@@ -64,18 +90,25 @@ func viewOf(p *pipeline, now time.Duration) *clientView {
 func (v *clientView) subscribed() bool { return v.subs != [3]int{} }
 
 func (v *clientView) String() string {
-	flags := "N"
+	var flags string
 	if v.subscribed() {
-		flags = "P"
+		flags += "P"
+	}
+	if v.states&inTransaction != 0 {
+		flags += "x"
+	}
+	if v.states&isBlocked != 0 {
+		flags += "b"
 	}
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=%d sub=%d psub=%d ssub=%d cmd=%s user=%s lib-name=%s lib-ver=%s\n",
-		v.id, v.remote, v.local, v.name, v.age, v.idle, flags, v.db, v.subs[command.Channel], v.subs[command.Pattern], v.subs[command.ShardChannel],
+		v.id, v.remote, v.local, v.name, v.age, v.idle, cmp.Or(flags, "N"), v.db, v.subs[command.Channel], v.subs[command.Pattern], v.subs[command.ShardChannel],
 		v.lastCommandName, v.userName, v.library, v.version)
 }
 
 // clientFilter picks the connections that meet all of its tests.
 type clientFilter struct {
 	tests   []func(*clientView) bool
+	users   []string
 	skipsMe bool
 }
 
@@ -90,7 +123,6 @@ func (f *clientFilter) picks(v *clientView, me int64) bool {
 var textFilters = map[string]func(*clientView) string{
 	"addr":     func(v *clientView) string { return v.remote },
 	"laddr":    func(v *clientView) string { return v.local },
-	"user":     func(v *clientView) string { return v.userName },
 	"name":     func(v *clientView) string { return v.name },
 	"lib-name": func(v *clientView) string { return v.library },
 	"lib-ver":  func(v *clientView) string { return v.version },
@@ -130,6 +162,9 @@ func (f *clientFilter) add(name string, values command.Args) error {
 	kind := strings.ToLower(value)
 	var test func(*clientView) bool
 	switch {
+	case name == "user":
+		f.users = append(f.users, value)
+		test = func(v *clientView) bool { return v.userName == value }
 	case textFilters[name] != nil:
 		test = func(v *clientView) bool { return textFilters[name](v) == value }
 	case (name == "id" || name == "maxage" || name == "idle") && (!isNumber || number < 1):
@@ -172,7 +207,8 @@ func (c *session) clientsCommand(args command.Args) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	me, proto := c.pipe.id, c.proto
+	me, proto, users := c.pipe.id, c.proto, *c.shared.Users.Current()
+	unknownUser := slices.IndexFunc(filter.users, func(name string) bool { return users[name] == nil })
 	killsMe := kills && filter.picks(viewOf(c.pipe, c.pipe.now), me)
 	c.everywhere(filtered, func(replies []resp.Value) ([]byte, error) {
 		killed := sum(replies)
@@ -183,6 +219,8 @@ func (c *session) clientsCommand(args command.Args) ([]byte, error) {
 				lines.Write(reply.Text)
 			}
 			return proto.AppendVerbatim(nil, lines.String()), nil
+		case killed == 0 && unknownUser >= 0: // a user who has been removed may still have connections
+			return nil, command.Errorf("No such user '%.128s'", filter.users[unknownUser])
 		case !oldForm:
 			return resp.AppendInt(nil, killed), nil
 		case killed == 0:
@@ -193,30 +231,75 @@ func (c *session) clientsCommand(args command.Args) ([]byte, error) {
 	return nil, nil
 }
 
-// runOnClients lets new clients in meanwhile. One runs at a time, since a list takes much memory.
-// The connection that has asked, if it is here, is left to close itself after its reply.
+// runOnClients is one gateway's share of CLIENT LIST or CLIENT KILL.
 func (s *Shared) runOnClients(args command.Args, asker int64) ([]byte, error) {
 	filter, err := parseClientFilter(args)
 	if err != nil {
 		return nil, err
 	}
-	s.listing.Lock()
+	if command.Is(args[1], "kill") {
+		return s.killClients(filter, asker)
+	}
+	s.listing.Lock() // one runs at a time, since a list takes much memory
 	defer s.listing.Unlock()
-	kills, now := command.Is(args[1], "kill"), s.Mono()
 	var lines []string
-	for _, c := range s.Conns() {
-		view := viewOf(&c.pipe, now)
-		if !filter.picks(view, asker) {
-			continue
-		}
-		lines = append(lines, view.String())
-		if kills && view.id != asker {
-			c.pipe.host.Post(c.dismiss)
-		}
-	}
-	if kills {
-		return resp.AppendInt(nil, int64(len(lines))), nil
-	}
+	s.eachClient(filter, asker, func(_ *Conn, view *clientView) { lines = append(lines, view.String()) })
 	slices.Sort(lines)
 	return resp.AppendBulk(nil, strings.Join(lines, "")), nil
+}
+
+// eachClient visits the connections that a filter picks. It lets new clients in meanwhile.
+func (s *Shared) eachClient(filter clientFilter, asker int64, visit func(*Conn, *clientView)) {
+	now := s.Mono()
+	for _, c := range s.Conns() {
+		view := viewOf(&c.pipe, now)
+		if !c.gone.Load() && filter.picks(view, asker) {
+			visit(c, view)
+		}
+	}
+}
+
+const errKillUnsettled resp.Error = "ERR the connections are closed, but some of their writes are still under way"
+
+// killClients replies once the writes of those that it has closed have ended, so that none takes effect afterwards.
+// The connection that has asked, if it is here, is left to close itself after its reply.
+func (s *Shared) killClients(filter clientFilter, asker int64) ([]byte, error) {
+	var killed int64
+	var victims []chan struct{}
+	s.eachClient(filter, asker, func(c *Conn, view *clientView) {
+		killed++
+		if view.id == asker {
+			return
+		}
+		settled := make(chan struct{})
+		victims = append(victims, settled)
+		c.pipe.host.Post(func() {
+			c.killers = append(c.killers, settled)
+			c.dismiss()
+		})
+	})
+	tooLate := make(chan struct{})
+	if len(victims) > 0 {
+		s.After(s.WriteHold+stallTime, func() { close(tooLate) })
+	}
+	for _, settled := range victims {
+		select {
+		case <-settled:
+		case <-tooLate:
+			return nil, errKillUnsettled
+		}
+	}
+	return resp.AppendInt(nil, killed), nil
+}
+
+// tellKillers is for the end of a turn.
+func (c *Conn) tellKillers() {
+	if len(c.killers) == 0 || slices.ContainsFunc(c.pipe.running, func(b *batch) bool { return b.write }) {
+		return
+	}
+	c.gone.Store(true)
+	for _, settled := range c.killers {
+		close(settled)
+	}
+	c.killers = nil
 }

@@ -15,6 +15,7 @@ package conn
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
@@ -51,6 +52,9 @@ type Traffic struct {
 	Known, Closed          bool
 	Unread, Unacknowledged int // bytes
 	Received               uint64
+	// Deciphered is how much of that TLS has handed out. Without TLS it is all. EndsLikeAlert means that the rest may end with TLS's close.
+	Deciphered    uint64
+	EndsLikeAlert bool
 	// RoundTrip is the least seen, and Quiet the time since input last came. Unheard is since anything did.
 	RoundTrip, Quiet, Unheard time.Duration
 	// WriteBegan is when the write that is under way did, or zero.
@@ -85,6 +89,9 @@ type Conn struct {
 	// stopsBehindReply means that a lone read brings that forward. Anything else may be the start of a pipeline.
 	stopsBehindReply bool
 	dismissed        bool
+	// Each of killers is closed once the connection has no write under way. Gone means that they have been, and may be read outside the turns.
+	killers []chan struct{}
+	gone    atomic.Bool
 }
 
 // Open returns a new connection. Its id must be new too.
@@ -144,6 +151,8 @@ func (c *Conn) Flush() State {
 	}
 	cutOff := c.session.deliver()
 	c.session.login.report(p.id)
+	p.activity.noteStates(&c.session)
+	c.tellKillers()
 	state := State{Read: c.nextRead(), Output: p.hasOutput(), Done: p.ended && len(p.out)+p.writing == 0, Jammed: c.jammed() || cutOff || c.dismissed}
 	state.Wake = min(p.wake(), c.inputWake(), orNever(c.session.mailbox.lookAt))
 	return state
@@ -171,8 +180,11 @@ func (c *Conn) Break() {
 // Blind reports whether the connection knows that a close may be hidden behind its input. Any goroutine may call it.
 func (c *Conn) Blind() bool { return c.pipe.sight.blind.Load() }
 
-// Backlogged says that the socket holds BacklogBytes of input, or has just done so.
+// Backlogged says that the socket holds BacklogBytes of input, or has just done so, or that the input may end with TLS's close.
 func (c *Conn) Backlogged() { c.pipe.goBlind() }
+
+// Recheck has the connection look at its socket.
+func (c *Conn) Recheck() { c.pipe.checkSocket() }
 
 // Unwatched says that other connections were heard from some time on, while this one's close could not have been seen.
 func (c *Conn) Unwatched(since time.Duration) { c.pipe.sight.unseenSince = since }

@@ -95,7 +95,7 @@ func (c *session) begin(spec *command.Spec) {
 		c.command = spec.Number
 	}
 	c.login.used.Commands++
-	c.pipe.lastCommand.set(c.command, c.pipe.now)
+	c.pipe.activity.noteCommand(c.command, c.pipe.now)
 	c.shared.counts.of(c.pipe.id, c.command).calls.Add(1)
 }
 

@@ -48,7 +48,9 @@ type input struct {
 	unfinished     hoard
 	// came is how the reader's latest input did.
 	came Arrival
-	flow flow
+	// earliest is the earliestArrival of the latest read.
+	earliest time.Duration
+	flow     flow
 	// opens means that the reader's next input begins a volley.
 	opens bool
 	// streaming means that a read has filled its buffer since the commands were last sent.
@@ -101,6 +103,7 @@ func (c *Conn) Receive(n int, a Arrival) {
 	// The gateway may have stood still if the input waited to be accepted, or if its read was asked for long ago. That includes the time since the read.
 	stoodStill := a.From == 0 || p.now-in.lentAt > p.shared.WriteHold
 	ahead := in.ahead
+	in.earliest = c.earliestArrival(a)
 	if in.ahead, in.lentAt, p.sight.checked = nil, 0, a.At; in.over {
 		return
 	}
@@ -110,6 +113,9 @@ func (c *Conn) Receive(n int, a Arrival) {
 		} else {
 			p.retries.pause.noteInput(p.now-age, p.caughtUp())
 		}
+	}
+	if a.At-in.earliest > p.shared.WriteHold+2*BeatEvery {
+		p.bans.addStale()
 	}
 	if p.watchForCalm(); p.caughtUp() {
 		p.company, in.opens = 0, c.session.trusted

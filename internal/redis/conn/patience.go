@@ -74,12 +74,12 @@ func (p *pipeline) withholds(o *op, err error) bool {
 		return false
 	}
 	p.vigil = &vigil{failure: err, failedAt: p.now, resting: true}
-	if o.stalls != nil {
-		o.stalls()
-	}
 	// A call that was never sent needs no line, since another reaches no node until there is room.
 	if cause, ok := errors.AsType[*router.Error](err); ok && cause.Blame == router.OnShard {
 		p.vigil.seat = p.shared.room.enter(cause.Shard, p.host.Wake)
+	}
+	if o.stalls != nil {
+		o.stalls(false)
 	}
 	return true
 }
@@ -144,6 +144,9 @@ func (p *pipeline) keepVigil() {
 		p.pingShard()
 	case o.patient && (p.retries.distrusts(o) || p.host.Traffic().Unheard > heardWithin):
 		v.tryAt = p.now + heardWithin/5
+		if o.stalls != nil {
+			o.stalls(true)
+		}
 	default:
 		v.resting = false
 		p.send()

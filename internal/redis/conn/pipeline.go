@@ -52,6 +52,8 @@ type op struct {
 	fencing
 	// mayWait means that it may outlast its hold, if it is alone. A patient op may in any company.
 	mayWait, patient bool
+	// takes means that it may take a job.
+	takes bool
 	// guarded means that it is a patient script with one of Options.GuardedKeys.
 	guarded bool
 	// identity is not zero for a patient write that would apply again if its client sent it again.
@@ -85,8 +87,8 @@ type op struct {
 	replied *[]byte
 	// mutes, if not nil, sees the reply, and reports whether the client is not to get it.
 	mutes func(reply []byte) bool
-	// stalls, if not nil, is called when a failure of it is withheld.
-	stalls func()
+	// stalls, if not nil, is called when its next try is put off. Alone means that the same try of another connection could be served meanwhile.
+	stalls func(alone bool)
 	// refusal, on one that is being added, is its answer.
 	refusal error
 	// failed means that it is a write that was refused or got UNKNOWN, and ban is what that has banned, or nil.
@@ -111,13 +113,13 @@ func (o *op) sharesTag(other *op) bool {
 
 // pipeline holds one connection's commands from when they are read until their replies are written.
 type pipeline struct {
-	shared      *Shared
-	host        Host
-	id          int64
-	labels      atomic.Pointer[labels]
-	lastCommand lastCommand
-	now         time.Duration
-	in          *input
+	shared   *Shared
+	host     Host
+	id       int64
+	labels   atomic.Pointer[labels]
+	activity activity
+	now      time.Duration
+	in       *input
 	// at is a place in the input that is not after the ops being added.
 	at uint64
 	// answeredAt is when an op was last answered.
@@ -130,6 +132,7 @@ type pipeline struct {
 	bans  bans
 	// ops is the connection's one queue. It has the commands that are unanswered, or were answered out of turn.
 	ops      deque.Deque[*op]
+	takers   int // how many of those may take a job
 	tags     tagIndex
 	running  []*batch
 	out      []byte
@@ -254,9 +257,7 @@ func (p *pipeline) add(o op) {
 	*queued = o
 	p.charge(o.bytes())
 	p.ops.PushBack(queued)
-	if o.patient {
-		p.shared.patientOps.Add(1)
-	}
+	p.countOp(queued, 1)
 	p.deepest = max(p.deepest, p.ops.Len())
 	if o.write && o.refusal == nil {
 		o.refusal = p.bans.refusal(p.at, &o)
@@ -271,6 +272,16 @@ func (p *pipeline) add(o op) {
 		p.refuse(queued, errOverloaded)
 	case o.write && o.patient:
 		p.retries.recordReads()
+	}
+}
+
+// countOp takes in that an op joins the queue, with 1, or leaves it, with -1.
+func (p *pipeline) countOp(o *op, change int) {
+	if o.patient {
+		p.shared.patientOps.Add(int64(change))
+	}
+	if o.takes {
+		p.takers += change
 	}
 }
 
@@ -330,9 +341,7 @@ func (p *pipeline) advance() {
 		}
 		p.charge(-o.bytes())
 		p.ops.PopFront()
-		if o.patient {
-			p.shared.patientOps.Add(-1)
-		}
+		p.countOp(o, -1)
 		p.tags.noteRemoval()
 		p.answeredAt = p.now
 		*o = op{}
@@ -372,6 +381,7 @@ func (p *pipeline) takeOutput() []byte {
 		return nil
 	}
 	p.reportBans()
+	p.activity.noteTraffic(p.now)
 	p.volley.noteOutput(p)
 	out := p.out[:len(p.out)-p.keptBack()]
 	p.out, p.spareOut, p.writing = append(p.spareOut, p.out[len(out):]...), nil, len(out)

@@ -38,16 +38,18 @@ type probe struct {
 	// sent is when its replies were last seen unwritten.
 	sent time.Duration
 	// enough is the place in the input that is a sign.
-	enough     uint64
+	enough uint64
+	// received is how much input had come when it began. TLS's close can be anywhere in that.
+	received   uint64
 	steps      int
 	firstMayGo bool
 }
 
 func (b *probe) start(p *pipeline) {
-	*b = probe{stage: awaitingDelivery, fence: p.fence, began: p.now, due: p.now + probeStep, sent: p.now}
+	*b = probe{stage: awaitingDelivery, fence: p.fence, began: p.now, due: p.now + probeStep, sent: p.now, received: p.host.Traffic().Received}
 	// Replies that the writer has already taken may have been read, with a close just after.
 	if p.sight.keep = max(min(p.sight.keep, len(p.out)-1), 0); len(p.out) == 0 {
-		b.stage, b.enough, b.firstMayGo = awaitingInput, p.host.Traffic().Received+senderBytes, p.mayGoUnseen(p.ops.Front())
+		b.stage, b.enough, b.firstMayGo = awaitingInput, b.received+senderBytes, p.mayGoUnseen(p.ops.Front())
 	}
 }
 
@@ -102,6 +104,9 @@ func (b *probe) step(p *pipeline) {
 // hasSign reports whether a close from before the probe would have shown by now. A client's kernel answers replies with
 // a reset if it has closed the connection, and one that leaves replies unread resets it as it closes.
 func (b *probe) hasSign(p *pipeline, t Traffic) bool {
+	if t.Deciphered < b.received && p.roomAhead() {
+		return false
+	}
 	if b.stage == awaitingInput {
 		b.steps++
 		return t.Received >= b.enough || b.steps >= probeSteps

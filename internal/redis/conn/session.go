@@ -47,8 +47,8 @@ type session struct {
 	came, began time.Duration
 	// counted means that it is in the pipeline's company.
 	counted bool
-	// patient and guarded are for its ops.
-	patient, guarded bool
+	// patient, guarded and takes are for its ops.
+	patient, guarded, takes bool
 	// blocking means that it is a blocker's.
 	blocking bool
 	// then, unless it is nil, goes on with it once ready. Until then its words stay, and no other is taken.
@@ -118,6 +118,7 @@ func (c *session) resume() bool {
 func (c *session) enqueue(o op, then func()) {
 	c.count()
 	o.came, o.queued = c.came, c.began
+	o.takes = c.takes && o.write
 	o.mayWait = o.mayWait && !c.wishes.impatient
 	if o.mayWait && c.patient {
 		o.patient, o.ordered, o.guarded = true, true, c.guarded

@@ -25,7 +25,9 @@ type socket struct {
 	lastInput      time.Duration
 	// closed is the client's doing, and seenClosed what the gateway's kernel knows of it.
 	closed, seenClosed bool
-	unacknowledged     int
+	// spared keeps looks from telling it of its close.
+	spared         bool
+	unacknowledged int
 	// cutOffAt is from when the client's machine does not answer, or zero.
 	cutOffAt time.Duration
 	// gap and cut are for the next Arrival.
@@ -56,7 +58,7 @@ func (w *world) dial() *socket {
 func (s *socket) Traffic() Traffic {
 	return Traffic{
 		Known: true, Closed: s.seenClosed, Unread: len(s.unread), Unacknowledged: s.unacknowledged,
-		Received: s.received, RoundTrip: s.roundTrip, Quiet: s.w.Mono() - s.lastInput, Unheard: max(s.w.Mono()-orNever(s.cutOffAt), 0),
+		Received: s.received, Deciphered: s.received, RoundTrip: s.roundTrip, Quiet: s.w.Mono() - s.lastInput, Unheard: max(s.w.Mono()-orNever(s.cutOffAt), 0),
 	}
 }
 func (s *socket) Unread() int                 { return len(s.unread) }
@@ -162,7 +164,7 @@ func (s *socket) readInput() {
 // look is what a driver does between a read and Receive.
 func (w *world) look() {
 	for _, s := range w.socks {
-		if s.seenClosed && !s.conn.pipe.hungUp {
+		if s.seenClosed && !s.conn.pipe.hungUp && !s.spared {
 			s.turn(s.conn.HangUp)
 		} else if len(s.unread) >= BacklogBytes && !s.conn.Blind() {
 			s.turn(s.conn.Backlogged)

@@ -24,8 +24,8 @@ type transaction struct {
 	// failedWatch is the digest of the WATCH that alone has doomed it, while nothing has been read since. To repeat that one mends it.
 	failedWatch [sha256.Size]byte
 
-	// patient means that a queued command or a WATCH was.
-	patient bool
+	// patient means that a queued command or a WATCH was, and takes that one may take a job.
+	patient, takes bool
 
 	write    bool
 	tags     tags
@@ -74,6 +74,7 @@ func (c *session) admitTags(spec *command.Spec, args command.Args) error {
 	}
 	c.tx.tags = on
 	c.tx.patient = c.tx.patient || c.patient
+	c.tx.takes = c.tx.takes || c.takes
 	return nil
 }
 
@@ -129,7 +130,7 @@ func (c *session) exec(command.Args) ([]byte, error) {
 		return nil, resp.Error("EXECABORT Transaction discarded because of previous errors.")
 	}
 	args, o := command.Transaction(t.tokens, t.commands), op{hash: t.tags.first(), others: t.tags.others, write: t.write}
-	c.patient = c.patient || t.patient
+	c.patient, c.takes = c.patient || t.patient, t.takes
 	c.guardResend(&o, args, command.Args{t.tokens, binary.BigEndian.AppendUint64(nil, t.digest)})
 	if t.selects == nil || *t.selects == t.db {
 		c.submit(o, args, nil)

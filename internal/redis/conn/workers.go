@@ -30,7 +30,8 @@ func (c *session) mayBePatient() bool { return !c.wishes.impatient && c.shared.l
 
 // notePatience applies the settings to the command in hand. No earlier command has a part in that.
 func (c *session) notePatience(spec *command.Spec, args command.Args) {
-	c.patient = c.mayBePatient() && (c.wishes.patient || spec.TakesJobs() || c.shared.patientKeys.match(spec, args))
+	c.takes = spec.TakesJobs()
+	c.patient = c.mayBePatient() && (c.wishes.patient || c.takes || c.shared.patientKeys.match(spec, args))
 	c.guarded = c.patient && spec.Has(command.Script) && c.shared.guardedKeys.match(spec, args)
 }
 
@@ -197,7 +198,7 @@ func (p *retrier) detains(o *op) bool {
 	}
 	p.vigil = &vigil{failure: errStale, failedAt: p.now, resting: true, tryAt: p.now}
 	if o.stalls != nil {
-		o.stalls()
+		o.stalls(true)
 	}
 	return true
 }

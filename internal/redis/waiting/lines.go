@@ -50,14 +50,18 @@ type Lines struct {
 	tickets atomic.Uint64
 }
 
-// line is the clients that wait for one Key. It lasts as long as its watch.
+// line is the clients that wait for one Key. It lasts as long as its watch or a claim.
 type line struct {
 	Key
 	// seats are in the order of their tickets, and takes is the sum of their Takes.
 	seats list.List
 	takes int
-	// coming counts those that it has called, and whose commands have yet to get to the leader. It has a watch unless there are any.
+	// coming counts those that it has called, and whose commands have yet to get to the leader. It has a watch unless there are any, or claims.
 	coming int
+	// claims counts the seats that are ahead of it: see Claim.
+	claims int
+	// watching means that a watch is under way.
+	watching bool
 	// things are left of those that the last watch found. Nobody is called for them until the seat that has the turn has left.
 	things int
 	turn   *Seat
@@ -83,8 +87,10 @@ type Seat struct {
 	// ticket is its turn, which it keeps if it sits down again.
 	ticket uint64
 	places []place
-	queued bool
-	caller atomic.Pointer[line]
+	// claimed are the lines that it is ahead of.
+	claimed []*line
+	queued  bool
+	caller  atomic.Pointer[line]
 }
 
 type place struct {
@@ -130,7 +136,7 @@ func (ls *Lines) Look(keys []Key) Sight {
 			sight.Watched, sight.EmptyAt = false, 0
 			continue
 		}
-		sight.Watched, sight.Awaited = sight.Watched && !l.promised, sight.Awaited || l.seats.Len()+l.coming > 0
+		sight.Watched, sight.Awaited = sight.Watched && !l.promised, sight.Awaited || l.seats.Len()+l.coming+l.claims > 0
 		if i == 0 || l.emptyAt < sight.EmptyAt {
 			sight.EmptyAt = l.emptyAt
 		}
@@ -149,33 +155,83 @@ func (ls *Lines) FoundEmpty(keys []Key, began time.Duration) {
 	}
 }
 
-// Sit puts a seat in the line of each of its keys, or reports that there is no memory for that.
-func (ls *Lines) Sit(s *Seat) bool {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
+// hasRoomFor reports whether there is memory for a place and a line at each of a seat's keys.
+func (ls *Lines) hasRoomFor(s *Seat) bool {
 	needed := 0
 	for i := range s.Keys {
 		needed += 2 * s.Keys[i].bytes()
 	}
-	if ls.bytes+needed > ls.options.MaxBytes {
+	for _, l := range s.claimed {
+		needed -= l.bytes()
+	}
+	return ls.bytes+needed <= ls.options.MaxBytes
+}
+
+// lineOf returns a key's line, which it may begin.
+func (ls *Lines) lineOf(key Key) *line {
+	l := ls.lines[string(key.Body)]
+	if l == nil {
+		l = &line{Key: key}
+		ls.lines[string(key.Body)] = l
+		ls.bytes += key.bytes()
+	}
+	return l
+}
+
+// Claim is for a seat that asks its keys' shard before it sits down, since nobody waited there. Those that come
+// meanwhile find the keys Awaited, and are not called before Release. Otherwise one could take what came just after this seat's try.
+func (ls *Lines) Claim(s *Seat) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if !ls.hasRoomFor(s) {
+		return
+	}
+	for _, key := range s.Keys {
+		l := ls.lineOf(key)
+		l.claims++
+		s.claimed = append(s.claimed, l)
+	}
+}
+
+// Release ends a seat's claim, if it has one. It has sat down, or wants nothing for now.
+func (ls *Lines) Release(s *Seat) { wake(ls.release(s)) }
+
+func (ls *Lines) release(s *Seat) (called []*Seat) {
+	if len(s.claimed) == 0 {
+		return nil
+	}
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for _, l := range s.claimed {
+		l.claims--
+		called = append(called, ls.callNext(l)...)
+	}
+	s.claimed = nil
+	return called
+}
+
+// Sit puts a seat in the line of each of its keys, or reports that there is no memory for that.
+func (ls *Lines) Sit(s *Seat) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if !ls.hasRoomFor(s) {
 		return false
 	}
 	if s.ticket == 0 {
 		ls.Arrive(s)
 	}
 	for _, key := range s.Keys {
-		l, known := ls.lines[string(key.Body)]
-		if !known {
-			l = &line{Key: key}
-			ls.lines[string(key.Body)], ls.bytes = l, ls.bytes+key.bytes()
-		}
-		s.places, ls.bytes = append(s.places, place{l, l.insert(s)}), ls.bytes+key.bytes()
-		if !known {
+		l := ls.lineOf(key)
+		s.places = append(s.places, place{l, l.insert(s)})
+		ls.bytes += key.bytes()
+		if l.needsWatch() {
 			ls.watch(l)
 		}
 	}
 	return true
 }
+
+func (l *line) needsWatch() bool { return !l.watching && l.coming == 0 && l.claims == 0 }
 
 // insert is quick, since a seat is either new, or was called from the front.
 func (l *line) insert(s *Seat) *list.Element {
@@ -269,7 +325,7 @@ func (ls *Lines) watch(l *line) {
 	case l.takes == 0:
 		call.Watch = wire.WatchToRead
 	}
-	l.promised = false
+	l.promised, l.watching = false, true
 	ls.options.Submit(call)
 }
 
@@ -286,6 +342,7 @@ func (ls *Lines) hear(l *line, r router.Result) {
 func (ls *Lines) call(l *line, things int) []*Seat {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
+	l.watching = false
 	if l.promised, l.things, l.proven = things > 0, things, false; things > 0 && l.seats.Len() > 0 {
 		takes := seatAt(l.seats.Front()).Takes
 		l.promised, l.things = takes > 0, max(things, takes)
@@ -295,7 +352,7 @@ func (ls *Lines) call(l *line, things int) []*Seat {
 
 // callNext calls the first seats of a line, up to one that takes something. One that could take more than is left waits for the next watch.
 func (ls *Lines) callNext(l *line) (called []*Seat) {
-	for l.turn == nil && l.seats.Len() > 0 {
+	for l.turn == nil && l.claims == 0 && !l.watching && l.seats.Len() > 0 {
 		s := seatAt(l.seats.Front())
 		if l.things < max(s.Takes, 1) || (l.queued > 0 && !s.spansFor(l)) {
 			break
@@ -306,7 +363,7 @@ func (ls *Lines) callNext(l *line) (called []*Seat) {
 			l.turn = s
 		}
 	}
-	if l.coming == 0 {
+	if l.needsWatch() {
 		ls.watch(l)
 	}
 	return called

@@ -1,0 +1,50 @@
+package conn
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (w *world) beat() {
+	w.shared.Beat()
+	w.after(BeatEvery, w.beat)
+}
+
+func TestLaterInputDoesNotMakeAnOldWriteNew(t *testing.T) {
+	for pause, refused := range map[time.Duration]bool{8 * time.Second: true, time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.beat()
+			s := w.dial()
+			s.ask("ping")
+			w.run(time.Minute)
+			s.replies = nil
+			s.send("set cart old")
+			time.Sleep(pause)
+			s.send("get other")
+			w.run(time.Second)
+			if strings.Contains(s.replies[0].String(), notApplied) != refused {
+				t.Errorf("after a pause of %v it got %s", pause, s.replies)
+			}
+			if got := s.ask("set cart new"); got != "+OK" {
+				t.Errorf("the next write got %s", got)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAnIdleTimeIsNoPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.beat()
+		s := w.dial()
+		w.run(time.Minute)
+		if got := s.ask("set cart new"); got != "+OK" {
+			t.Errorf("it got %s", got)
+		}
+		w.finish()
+	})
+}
