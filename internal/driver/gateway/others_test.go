@@ -200,7 +200,7 @@ func TestInfoCountsHitsCommandsAndErrors(t *testing.T) {
 func TestAKillIsAnsweredOnlyOnceItsVictimsWritesHaveEnded(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		var landed atomic.Bool
-		dial, stop := servePipesOver(t, intercepted(func(call router.Call, apply applyFunc) router.Result {
+		dial, stop := servePipesOver(t, intercepted(func(_ router.Call, apply applyFunc) router.Result {
 			time.Sleep(time.Second)
 			defer landed.Store(true)
 			return apply()
