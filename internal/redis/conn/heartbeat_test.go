@@ -48,3 +48,24 @@ func TestAnIdleTimeIsNoPause(t *testing.T) {
 		w.finish()
 	})
 }
+
+// Its client's timeout runs from before the pause.
+func TestAPipelineThatWasReadLateIsKnownWhenItIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, pipeline := newWorld(t, 1, Options{}), slowly("incr n", 1)
+		w.beat()
+		first := w.dial()
+		first.ask("ping")
+		first.send(pipeline...)
+		time.Sleep(time.Second)
+		w.run(2 * time.Second)
+		first.close()
+		w.run(10 * ms)
+		again := w.dial()
+		again.ask(pipeline...)
+		if !strings.HasPrefix(string(again.replies[0].Text), unknown) {
+			t.Errorf("the resend got %s", again.replies[0])
+		}
+		w.finish()
+	})
+}

@@ -42,7 +42,7 @@ type volley struct {
 func (c *session) beginVolley(input []byte) {
 	p, first := c.pipe, input[:min(len(input), openingBytes)]
 	opening := xxhash.Sum64(first) + 3*xxhash.Sum64String(c.login.user.Name) + uint64(c.tx.db)
-	p.volley = volley{opening: opening, began: p.now}
+	p.volley = volley{opening: opening, began: min(p.now, p.in.earliest)}
 	if p.volley.resent = c.shared.abandoned.find(p.volley.opening, p.now, false); p.volley.resent {
 		p.bans.addResent()
 	}
