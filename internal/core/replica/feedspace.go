@@ -1,11 +1,23 @@
 package replica
 
-// leastBacklogLimit has room for two hours of the main job's changes, on a node that holds few keys.
-const leastBacklogLimit = 4 << 30
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// A node that holds few keys may keep as many changes as its link sends in backlogSendTime, a third of the shortest notice.
+	backlogSendTime = 10 * time.Second
+	// usualLinkRate stands for one that is not stated. It is 1 Gbit/s.
+	usualLinkRate = 125_000_000
+	// mostLeastBacklog bounds that allowance. It has room for two hours of the main job's changes.
+	mostLeastBacklog = 4 << 30
+)
 
 // backlogLimit returns the bytes of unshipped changes that a node may hold. They take its space, and must be copied with its keys.
-func backlogLimit(space, keyBytes int64) int64 {
-	return min(space/10, max(keyBytes/4, leastBacklogLimit))
+func backlogLimit(space, keyBytes, linkRate int64) int64 {
+	sent := cmp.Or(linkRate, usualLinkRate) * int64(backlogSendTime/time.Second)
+	return min(space/10, max(keyBytes/4, min(sent, mostLeastBacklog)))
 }
 
 // feedTally sums up some replicas' unshipped changes, and all their bytes. Largest is the leader with the most changes.
@@ -36,7 +48,16 @@ func (h *Host) boundBacklog(t *feedTally) {
 	if capacity := h.self().Capacity; capacity != 0 {
 		space = min(space, capacity)
 	}
-	if t.backlog > backlogLimit(space, t.used-t.backlog) && largest.state.Ledger.FeedBytes() >= t.backlog/t.count {
+	if t.backlog > backlogLimit(space, t.used-t.backlog, h.self().LinkRate) && largest.state.Ledger.FeedBytes() >= t.backlog/t.count {
 		largest.leader.serving.DropBacklog("this node holds too many unshipped changes")
+	}
+}
+
+// tendBacklog gives up the changes of a shard that a wave may take whole, if they are late and outweigh its keys.
+// Its copies must find room, and arrive in time. A gap in the feed costs less than the shard.
+func (r *Replica) tendBacklog() {
+	late := r.serving.ShipperIsLate()
+	if l := r.leader; l != nil && late && r.rescue.Imperilled() && !r.host.rescues.ShuttingDown() {
+		l.serving.DropLargeBacklog()
 	}
 }

@@ -73,6 +73,7 @@ func (r *Replica) tend(round int) {
 		r.rescue.QuestionQuietLeader(round)
 		r.serving.LookForOutage()
 		r.refreshPacking()
+		r.tendBacklog()
 	}
 	l := r.leader
 	if l == nil {

@@ -194,3 +194,23 @@ func TestAnHeirIsDamagedOnlyByABadBlockOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotLeavesOutASpanOfDeletedRowsThatFillsItsTables(t *testing.T) {
+	f := newFiller(t, roomy{vfs.NewMem()}, Options{})
+	f.write(1, between(0, 100), 100_000)
+	kept := rowKey(0, 0)
+	for n := range 100 {
+		kept = slices.MinFunc([][]byte{kept, rowKey(0, n)}, bytes.Compare)
+	}
+	span := testMap.Span(0)
+	deleted := rows.Span{Lo: append(bytes.Clone(kept), 0), Hi: span.Hi}
+	var stream bytes.Buffer
+	out, staged := NewOutgoing(f.Snapshot(span), nil, 100_000, nil).Without(deleted), f.Stage()
+	must(t, errors.Join(out.Send(&stream, table.Newest), out.Close()))
+	sent := stream.Len()
+	must2(staged.Receive(&stream))
+	defer staged.Discard()
+	if value := must2(staged.content.Tables.Get(kept)); sent > 200_000 || string(value) != f.want[string(kept)] {
+		t.Errorf("it sends %d bytes, and the row that is left has %d", sent, len(value))
+	}
+}

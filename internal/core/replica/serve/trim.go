@@ -4,6 +4,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
+	"time"
 )
 
 // Shipped changes are deleted through the log. That rides on the shard's next entry, unless much is waiting.
@@ -15,6 +16,8 @@ const (
 	idleTrimBytes = 16 << 10
 	// fullBacklogBytes is the most that a shard keeps while a member is short of space.
 	fullBacklogBytes = 1 << 20
+	// lateAfter is several rounds of a shipper, and more than a spare takes to stand in.
+	lateAfter = 8 * time.Second
 )
 
 // trimming is a leader's work on that.
@@ -46,6 +49,40 @@ func (l *Leader) DropBacklog(why string) {
 	l.front.Log.Warn("dropping changes that have not been shipped: the feed will have a gap", "shard", l.shard.id, "bytes", f.Bytes, "why", why)
 	l.feeding.unneeded = f.Last
 	l.TrimFeed()
+}
+
+// shipping is a row of changes that a replica has had since some time.
+type shipping struct {
+	row   uint64
+	since time.Duration
+}
+
+// ShipperIsLate reports whether a change has long waited to be shipped. It is called in each upkeep, on every replica, so that a new leader knows.
+func (s *Shard) ShipperIsLate() bool {
+	f := s.ledger.Feed
+	if f == nil {
+		return false
+	}
+	if f.Trimmed >= s.shipping.row || f.Bytes < idleTrimBytes {
+		s.shipping = shipping{row: f.Last, since: s.front.now}
+	}
+	return s.front.now-s.shipping.since >= lateAfter
+}
+
+// DropLargeBacklog gives up the shard's changes if they are most of its bytes.
+func (l *Leader) DropLargeBacklog() {
+	if ledger := l.shard.ledger; ledger.FeedBytes() > max(ledger.KeyBytes(), fullBacklogBytes) {
+		l.DropBacklog("they would hold up the shard's rescue")
+	}
+}
+
+// TrimmedRows returns the span of the changes that have been deleted, which is empty if there are none. Tables may still have their bytes.
+func (s *Shard) TrimmedRows() rows.Span {
+	f := s.ledger.Feed
+	if f == nil {
+		return rows.Span{}
+	}
+	return rows.Span{Lo: feedKey(s.hashes.First, 0), Hi: feedKey(s.hashes.First, f.Trimmed+1)}
 }
 
 // TidyFeed is a shard's upkeep of its changes.

@@ -456,3 +456,45 @@ func TestASplitThatIsUndoneMakesOneGap(t *testing.T) {
 		t.Fatalf("silent: the gaps are %v", m.gaps)
 	}
 }
+
+// Every part that one shard has dropped holds up another shard, whose later transactions hold up the first.
+func TestPartsThatWereDroppedKeepNoLongBacklogInMemory(t *testing.T) {
+	const budget, pageBytes = 4000, 8 * (changeOverhead + 30)
+	for _, restarts := range []bool{false, true} {
+		m := newModel(t, 1)
+		busy := m.shards[0]
+		work := func(transactions int) {
+			for range transactions {
+				m.now++
+				m.txns++
+				txn := &modelTxn{id: wire.TxnID{Number: m.txns}, parts: []modelPart{{account: 0, amount: 1}, {account: accounts - 1, amount: -1}}}
+				for !m.advance(txn) {
+					continue
+				}
+				for range 10 {
+					m.log(busy, nil, 1, 0)
+				}
+			}
+		}
+		work(50)
+		busy.changes, busy.trimmed = nil, busy.last()
+		work(300)
+		m.budget = budget
+		m.restart()
+		for round := 0; m.seenVersion[1] != m.version[1]; round++ {
+			if held, ready := m.sequencer.heldBytes, m.sequencer.Ready(); held > 10*budget || ready > 2*budget+pageBytes || round > 10_000 {
+				t.Fatalf("stuck: in round %d it holds %d bytes, and has %d for one segment", round, held, ready)
+			}
+			m.now++
+			m.poll()
+			m.asks = m.sequencer.Asks(m.mono())
+			for len(m.asks) > 0 {
+				m.answer()
+			}
+			m.cut(false)
+			if restarts && round == 3 {
+				m.restart()
+			}
+		}
+	}
+}

@@ -75,6 +75,8 @@ type Sequencer struct {
 	// torn has the transactions that were released without a part which may still come, with the clock of that moment.
 	torn    map[wire.TxnID]uint64
 	stirred []*shard
+	// gapsUntil is when the latest gap was found. The base that makes up for it has every transaction from before then.
+	gapsUntil clock.Time
 	// heldBytes wait in the shards' queues.
 	heldBytes int
 
@@ -114,6 +116,8 @@ type shard struct {
 	silent      bool
 	silentSince time.Duration
 	backlog     int64
+	// reached is the date of the last change that has been fetched.
+	reached clock.Reading
 	// gapAt is the clock of its last gap, or zero if a base has made up for that.
 	gapAt uint64
 	// leapt means that its cursor has moved other than by a change, since the last cut.
@@ -279,6 +283,7 @@ func (s *Sequencer) Take(a *Ask, p *change.Page, now time.Duration) error {
 		}
 	}
 	s.dropMissingParts(sh, now)
+	s.dropPartsInGaps(sh)
 	s.stir(sh)
 	s.release()
 	return nil
@@ -323,6 +328,7 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now time.Duration) {
 		it := &items[i]
 		it.Change, it.shard = p.Changes[i], sh
 		sh.queue = append(sh.queue, it)
+		sh.reached = readingOf(&it.Change)
 		if it.Number > sh.seen.Number {
 			sh.seen = it.Mark()
 		}

@@ -116,23 +116,55 @@ func (s *Sequencer) giveUpParts(sh *shard, now time.Duration) {
 	}
 	for _, t := range sh.awaited {
 		if t.lacks(sh) {
-			s.torn[t.id] = s.clock
-			t.stopAwaiting(sh)
-			s.releaseIfWhole(t)
+			s.tear(t, sh)
 		}
 	}
 	sh.awaited = nil
 }
 
+// dropPartsInGaps follows a shard's page. A part that was lost in a gap is missed only at the end of the shard's backlog, and all
+// that waits for it is held until then. So once memory is short, transactions from before the last gap do without their parts
+// in a shard that has been fetched past their date.
+func (s *Sequencer) dropPartsInGaps(sh *shard) {
+	if s.heldBytes < s.budget || s.gapsUntil.Cells == nil {
+		return
+	}
+	sh.awaited = slices.DeleteFunc(sh.awaited, func(t *txn) bool {
+		if !t.lacks(sh) {
+			return true
+		}
+		first := t.parts[0]
+		date, gap := readingOf(&first.Change), s.gapsUntil.Of(first.Shard)
+		if date.By(gap) >= gap.Date || date.By(s.spell(s.spec.FoundedIn(first.Shard))) >= sh.reached.By(s.spell(s.spec.FoundedIn(sh.id))) {
+			return false
+		}
+		s.tear(t, sh)
+		return true
+	})
+}
+
+// tear has a transaction do without its part in a shard. If that comes after all, it is released by itself.
+func (s *Sequencer) tear(t *txn, sh *shard) {
+	s.torn[t.id] = s.clock
+	t.stopAwaiting(sh)
+	s.releaseIfWhole(t)
+}
+
+// full reports whether the next segment can take no more. What else could be released waits until that is cut.
+func (s *Sequencer) full() bool { return s.readyBytes >= 2*s.budget }
+
 func (s *Sequencer) stir(sh *shard) { s.stirred = append(s.stirred, sh) }
 
 // release applies the rule until nothing more follows.
 func (s *Sequencer) release() {
-	for len(s.stirred) > 0 {
+	for len(s.stirred) > 0 && !s.full() {
 		sh := s.stirred[len(s.stirred)-1]
 		s.stirred = s.stirred[:len(s.stirred)-1]
 		s.releaseFront(sh)
 		s.readyParts(sh)
+		if s.full() {
+			s.stir(sh)
+		}
 		if sh.more {
 			s.makeDue(sh)
 		}
@@ -145,7 +177,7 @@ func (s *Sequencer) release() {
 
 // releaseFront takes items off a shard's queue until one has to wait.
 func (s *Sequencer) releaseFront(sh *shard) {
-	for ; len(sh.queue) > 0; sh.queue = fifo.Drop(sh.queue, 1) {
+	for ; len(sh.queue) > 0 && !s.full(); sh.queue = fifo.Drop(sh.queue, 1) {
 		switch it := sh.queue[0]; it.kind {
 		case birth:
 			parent := s.byID[s.spec.Parent(sh.id)]
@@ -175,10 +207,13 @@ func (s *Sequencer) readyParts(sh *shard) {
 		return
 	}
 	front := sh.queue[0]
+	if s.full() {
+		return
+	}
 	if front.txn != nil {
 		s.markReady(front)
 	}
-	for ; len(sh.unready) > 0 && (sh.unready[0].ready || sh.unready[0].Part.LockedAt < front.Index); sh.unready = fifo.Drop(sh.unready, 1) {
+	for ; len(sh.unready) > 0 && !s.full() && (sh.unready[0].ready || sh.unready[0].Part.LockedAt < front.Index); sh.unready = fifo.Drop(sh.unready, 1) {
 		s.markReady(sh.unready[0])
 	}
 }

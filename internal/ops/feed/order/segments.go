@@ -10,6 +10,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -67,9 +68,11 @@ func (s *Sequencer) Cut(now time.Duration) *feed.Segment {
 	}
 	if len(h.Gaps) > 0 {
 		h.GapIn = h.Number
+		s.noteGaps(&h)
 	}
 	segment := &feed.Segment{Header: h, Steps: s.steps}
 	s.steps, s.gaps, s.readyBytes, s.last = nil, nil, 0, h
+	s.release()
 	for _, sh := range s.shards {
 		if sh.more {
 			s.makeDue(sh)
@@ -77,6 +80,9 @@ func (s *Sequencer) Cut(now time.Duration) *feed.Segment {
 	}
 	return segment
 }
+
+// noteGaps takes the header of a segment that has some.
+func (s *Sequencer) noteGaps(h *feed.Header) { s.gapsUntil = clock.At(h.Latest, h.Leads) }
 
 func isLeap(it *item) bool { return it.kind == leap }
 
@@ -141,6 +147,12 @@ func (s *Sequencer) Resume(ctx context.Context, place feed.Place) (*feed.Chain, 
 	if err != nil {
 		return nil, err
 	}
+	gapped, err := feed.At(place, last.GapIn).ReadHeader(ctx)
+	if err == nil {
+		s.noteGaps(gapped)
+	} else if !errors.Is(err, feed.ErrNotYet) { // it may have been pruned
+		return nil, err
+	}
 	chain := feed.At(place, last.CursorsIn)
 	for {
 		segment, err := chain.Read(ctx, cluster.AllHashes)
@@ -172,6 +184,7 @@ func (s *Sequencer) replay(segment *feed.Segment) {
 		sh, c := s.shard(id), segment.Cursors[id]
 		sh.ahead = slices.Clone(c.Ahead)
 		sh.resumeAt(c.Number)
+		sh.passAhead()
 		sh.seen, sh.emitted = segment.Marks[id], segment.Marks[id]
 	}
 }
@@ -185,6 +198,11 @@ func (sh *shard) pass(c *change.Change) {
 	sh.noteEmitted(c)
 	sh.seen = sh.emitted
 	sh.ahead = append(sh.ahead, c.Number)
+	sh.passAhead()
+}
+
+// passAhead moves the cursor over the changes that follow it, and are in the place already.
+func (sh *shard) passAhead() {
 	for at := slices.Index(sh.ahead, sh.released+1); at >= 0; at = slices.Index(sh.ahead, sh.released+1) {
 		sh.ahead = slices.Delete(sh.ahead, at, at+1)
 		sh.resumeAt(sh.released + 1)
