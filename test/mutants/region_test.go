@@ -17,7 +17,7 @@ func TestRegionMutants(t *testing.T) {
 		"the follower passes a gap":                {once("region_test.go"), edit{apply, "if len(round.Gaps) > 0 {", "if false {"}},
 		"a new base leaves old tokens":             {once("differs"), edit{apply, "DB: ingest.Everything, Slots: new(ingest.SlotSet)", "DB: command.Databases, Slots: slotSet(allSlots)"}},
 		"a recovered shard goes on from the plan": {catcher{"ops/backup", "^TestASecondRegionIsRefilledAfterItsOwnRecovery$", "differs"},
-			edit{"ops/follow/region.go", "slices.Equal(stored.Recoveries, recoveries):\n\t\tp = *stored", "true:\n\t\tp = *stored\n\t\tp.Recoveries = recoveries"}},
+			edit{"ops/follow/region.go", "!setbacks.follow(&stored.setbacks):", "true:"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

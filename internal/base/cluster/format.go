@@ -31,7 +31,7 @@ const Format8 Format = 8
 // Format9 is the first format that release 0.10 (15192338) does not read. Format8 is that release's. These wait behind it:
 //
 //   - a planner's retirement of a machine
-//   - the lead in a change of the feed, the read of a shard's clock, and a segment's leads, serial and marks
+//   - the lead in a change of the feed, the reads of a shard's clock and last revival, and a segment's leads, serial and marks
 //   - the row with the hashes that a recovered shard has lost, and the command _regained
 //   - the marks between the requests of a share, and the whole values that a transaction then stages for the feed
 //   - a gateway's token on a request that names no key

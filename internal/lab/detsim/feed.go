@@ -12,7 +12,6 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
-	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
 	"github.com/spotkv/spotkv/internal/ops/feed/order"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -33,7 +32,7 @@ const (
 type shipper struct {
 	host
 	stream *stream
-	place  feedtest.Memory
+	place  mountPoint
 	// interval is that of its rounds, and budget the Sequencer's.
 	interval time.Duration
 	budget   int
@@ -55,7 +54,7 @@ func (w *world) startFeed() {
 	defer w.drawFrom(s.stream).end()
 	s.interval, s.budget = pick(w, 100*time.Millisecond, 300*time.Millisecond, time.Second), pick(w, 2<<10, 1<<20)
 	w.shipper = s
-	s.reader.start(&s.place)
+	s.reader.start(&s.place.volume)
 	w.bootShipper()
 	if !w.await(time.Minute, func() bool { return s.chain.Next() > 1 }) {
 		fail("the feed never began", "%d shards have not answered", s.sequencer.Unheard())
@@ -70,6 +69,7 @@ func (w *world) bootShipper() {
 	s.router = router.New(router.Options{Session: cluster.NodeID(w.rand.Uint64()), Seeds: w.seedAddrs(), Hold: hold}, p, w.newRand())
 	p.logic = s.router
 	s.sequencer, s.writing = order.New(w.spec, feedID, s.budget), false
+	s.place.bare = nil // a shipper waits until the place has its feed's id
 	var err error
 	s.chain, err = s.sequencer.Resume(ctx, &s.place)
 	if err != nil {
@@ -94,6 +94,9 @@ func (w *world) shipRound(p *process) {
 	if s.router.Spec() != w.spec && w.chance(0.1) { // its seeds may be gone
 		w.bootShipper()
 		return
+	}
+	if !s.calm {
+		w.troubleShipping()
 	}
 	w.readClocks(p)
 	s.sequencer.Poll()
@@ -188,7 +191,12 @@ func (w *world) cutSegment(p *process) {
 		if !p.alive() {
 			return
 		}
-		if err := s.chain.Write(context.Background(), segment); err != nil {
+		err := s.chain.Write(context.Background(), segment)
+		if errors.Is(err, feed.ErrForked) {
+			w.bootShipper()
+			return
+		}
+		if err != nil {
 			fail("a segment cannot be written", "%v", err)
 		}
 		for _, c := range segment.Cursors {

@@ -2,7 +2,11 @@ package detsim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
 func TestTheFeedRebuildsEveryShard(t *testing.T) {
@@ -15,6 +19,105 @@ func TestTheFeedRebuildsEveryShard(t *testing.T) {
 			if f := r.Failure; f != nil {
 				t.Errorf("%s\n%s\nreplay: go run ./cmd/detsim -feed -seed %d -trace", f.Check, f.Detail, seed)
 			}
+		})
+	}
+}
+
+// withFeed tells a story of a quiet cell whose shipper has no faults of its own.
+func withFeed(t *testing.T, story func(*stage)) {
+	t.Parallel()
+	inFleet(t, 1, 6, 1, 4, func(w *world) {
+		w.setup.onDemand, w.setup.profile, w.setup.copyTime, w.promisesOnly, w.feeds = 0, scripted, 100*time.Millisecond, true, true
+		w.foundAndSettle()
+		w.startFeed()
+		w.shipper.calm = true
+		w.startTraffic()
+		w.pass(10 * time.Second)
+		s := afterReplacing(w, 0)
+		s.endTraffic()
+		story(s)
+	})
+}
+
+func (s *stage) restartShipper() {
+	s.shipper.stopped = false
+	s.bootShipper()
+	s.pass(20 * time.Second)
+}
+
+// The shards give the numbers of the lost changes to others, and go past those, before the shipper is back.
+func TestAStartFromSnapshotsMakesAGapAndAPowerLossMakesNone(t *testing.T) {
+	for _, goesBack := range []bool{false, true} {
+		t.Run(fmt.Sprint(goesBack), func(t *testing.T) {
+			withFeed(t, func(s *stage) {
+				s.count(1)
+				taken, counted := snapshot(s.running()), int64(3)
+				s.count(2)
+				s.count(3)
+				s.pass(5 * time.Second)
+				s.shipper.stopped, s.unobserved = true, goesBack
+				if goesBack {
+					s.swapDisks(taken)
+					s.reached[cellRewound]++
+					counted = 1
+				}
+				s.cutPowerOf(taken.of)
+				for i := range int64(30) {
+					s.count(counted + 1 + i)
+				}
+				s.cutPowerOf(taken.of)
+				s.restartShipper()
+				for _, shard := range s.shards() {
+					if s.shipper.reader.knows(s.spec.Hashes(shard, 0).First) == goesBack {
+						fail("a shard's gap is not as its history", "shard %d has none: %t", shard, goesBack)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAStepOfAllClocksChangesNoLifetimeInTheFeed(t *testing.T) {
+	withFeed(t, func(s *stage) {
+		for _, jump := range []time.Duration{2 * time.Hour, -2 * time.Hour, 0} {
+			s.setAllClocks(jump)
+			s.pass(30 * time.Second)
+			if _, err := s.awaitWrite(s.shard, 0, []string{"SET", fmt.Sprint("{", s.tagIn(s.shard), "}", jump), "ann", "EX", "1800"}); err != nil {
+				fail("a session cannot be written", "%v", err)
+			}
+			s.awaitMirror()
+			if last := s.shipper.sequencer.Last(); epoch.Add(s.now+jump).Sub(last.Through).Abs() > 10*time.Second {
+				fail("the feed is not dated by the cluster's clock", "with a step of %v it is through %s", jump, feed.Date(last.Through))
+			}
+		}
+	})
+}
+
+func TestOnlyALateBacklogIsGivenUpInAWave(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			withFeed(t, func(s *stage) {
+				s.shipper.stopped = late
+				overwrite := func() {
+					for range 30 {
+						_, _ = s.awaitWrite(s.shard, 0, []string{"SET", "{" + s.tagIn(s.shard) + "}cart", strings.Repeat("x", 50_000)})
+					}
+				}
+				overwrite()
+				s.pass(20 * time.Second)
+				overwrite()
+				for _, m := range s.running() {
+					s.doom(m, 30*time.Second)
+				}
+				s.pass(5 * time.Second)
+				for pool := range 6 {
+					s.addMachine(spotMachine(pool))
+				}
+				s.pass(10 * time.Second)
+				if dropped := s.reached[backlogDropped] > 0; dropped != late {
+					fail("a wave has cost the feed its changes, or the changes a rescue its time", "dropped: %t", dropped)
+				}
+			})
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,6 +57,11 @@ type feedReader struct {
 	confirmed []string
 	// statesSent numbers the states.
 	statesSent int
+	// nows wait for the feed to reach them. The first so many confirmed states have been checked for those.
+	nows    []awaitedNow
+	checked int
+	// undated means that some change has come without its lead, as below cluster format 9.
+	undated bool
 }
 
 func (r *feedReader) start(place feed.Place) {
@@ -131,12 +135,14 @@ func (w *world) sendStates(g *gateway) {
 }
 
 // checkConfirmedStates requires a record of each, but in a gap.
-func (w *world) checkConfirmedStates() {
+func (w *world) checkConfirmedStates() { w.requireStates(feedOmits, w.shipper.reader.confirmed) }
+
+func (w *world) requireStates(check string, states []string) {
 	r := &w.shipper.reader
-	for _, state := range r.confirmed {
+	for _, state := range states {
 		key, _, _ := strings.Cut(state, " ")
 		if r.states[state] == 0 && r.knows(cluster.Hash([]byte(key))) {
-			fail(feedOmits, "no record has %q", state)
+			fail(check, "no record has %q", state)
 		}
 	}
 }
@@ -155,12 +161,13 @@ func (w *world) readSegment() {
 		w.reachedIf(len(step) > 1, feedHasTxn)
 		moves := false
 		for i := range step {
-			moves = w.replay(&step[i]) || moves
+			moves = w.replay(r.inRunningTime(&step[i])) || moves
 		}
 		if moves && !r.torn {
 			w.checkTotals(step)
 		}
 	}
+	w.checkNow(&segment.Header)
 }
 
 // checkGap allows one only where a recovery, a full disk or a silent shard explains it.
@@ -181,7 +188,7 @@ func (w *world) checkGap(gap feed.Gap) {
 			return
 		}
 	}
-	if w.reached[backlogDropped] == 0 && !r.silenced {
+	if w.reached[backlogDropped]+w.reached[placeReverted]+w.reached[cellRewound] == 0 && !r.silenced {
 		fail(feedHasGap, "%v", gap)
 	}
 }
@@ -232,7 +239,7 @@ func (w *world) checkTotals(step feed.Step) {
 	}
 }
 
-// awaitMirror requires the mirror to come to hold what the leaders do. Expiries are dates in one and running time in the other.
+// awaitMirror requires the mirror to come to hold what the leaders do.
 func (w *world) awaitMirror() {
 	r := &w.shipper.reader
 	var differences []string
@@ -264,7 +271,7 @@ func (w *world) awaitMirror() {
 		unknown := func(name feedtest.Name, _ feedtest.Value) bool { return !r.knows(name.Hash) }
 		maps.DeleteFunc(got, unknown)
 		maps.DeleteFunc(truth, unknown)
-		differences = got.Differences(truth, math.MaxInt64)
+		differences = got.Differences(truth, r.expirySlack())
 		return differences == nil
 	}) {
 		fail(feedDiffers, "%d differences:\n%s", len(differences), strings.Join(differences[:min(len(differences), 5)], "\n"))

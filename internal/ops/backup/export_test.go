@@ -14,6 +14,7 @@ func AddBase(t testing.TB, place Storage, spec cluster.Spec, segment, index uint
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer seriesOptions.keepRunning(t.Context(), to)()
 	spec.Shards = sampleSpec.Shards
 	m := newManifest(spec)
 	m.Segment, m.Tie = segment, tie

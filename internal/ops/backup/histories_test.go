@@ -207,3 +207,40 @@ func TestNowIsAfterEveryFetchThatMayHaveBegunBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestPruningKeepsTheNewestBaseAmongPlainBackups(t *testing.T) {
+	o := newOrigin(t, 15)
+	o.base()
+	o.run(1)
+	o.base()
+	o.run(1)
+	for range 2 {
+		backup.AddBase(t, o.place, originSpec, 0, 0, nil, nil)
+	}
+	plan, err := backup.PlanPruning(t.Context(), o.place, 1, func(*backup.Manifest) string { return "" }, twoAtOnce)
+	check(t, err)
+	_, err = plan.Apply(t.Context())
+	if check(t, err); strings.Join(plan.Doomed, " ") != "000001 000003" {
+		t.Errorf("it deletes %v", plan.Doomed)
+	}
+	moment, err := backup.LatestMoment(t.Context(), o.place, twoAtOnce)
+	check(t, err)
+	wantSame(t, restored(t, moment), contentsOf(t, o.shard))
+}
+
+func TestAFollowerThatHasItsBaseNeedsNoneToTakeOver(t *testing.T) {
+	o := newOrigin(t, 16)
+	s := newSecond(o)
+	s.Intercept = nil
+	o.base()
+	o.run(1)
+	o.serial += uint64(2 * time.Minute / time.Millisecond)
+	o.run(1)
+	synctest.Test(t, s.followFor)
+	check(t, os.RemoveAll(filepath.Join(string(o.place), "000001")))
+	synctest.Test(t, func(t *testing.T) {
+		_, err := s.cutOver(t, true)
+		check(t, err)
+		s.want(t, contentsOf(t, o.shard), true)
+	})
+}

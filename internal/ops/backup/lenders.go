@@ -69,7 +69,7 @@ type lenders struct {
 
 type recordPlace struct{ base, record uint32 }
 
-// readDigests does without a base that is missing or damaged, so a backup inherits no damage.
+// readDigests does without a base that is missing, damaged or archived, so a backup inherits no damage.
 func (o *Options) readDigests(ctx context.Context, from Storage, shard cluster.ShardID, bases []Base) (*lenders, error) {
 	l, room := &lenders{places: map[digest]recordPlace{}}, int64(maxDigests)
 	for i, base := range bases {
@@ -77,7 +77,7 @@ func (o *Options) readDigests(ctx context.Context, from Storage, shard cluster.S
 			continue
 		}
 		switch err := o.get(ctx, from, fileName(base.Run, shard), func(file io.Reader) error { return l.read(file, base.Stored) }); {
-		case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged):
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged), errors.Is(err, errArchived):
 			return o.readDigests(ctx, from, shard, slices.Delete(slices.Clone(bases), i, i+1))
 		case err != nil:
 			return nil, err

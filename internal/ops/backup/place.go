@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -76,12 +77,24 @@ func (f NewFile) write(ctx context.Context, o *Options, fill func(draft *os.File
 	} else if _, err = os.Lstat(f.path); err == nil {
 		err = fs.ErrExist
 	} else if errors.Is(err, fs.ErrNotExist) {
-		err = writeWhole(f.path, renameToNew, fill)
+		err = writeWhole(f.path, renameIfFree, fill)
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists already: name a new file", f.path)
 	}
 	return err
+}
+
+// renameIfFree is renameToNew. Where the file system cannot do that in one step, it looks first.
+func renameIfFree(from, to string) error {
+	err := renameToNew(from, to)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return os.Rename(from, to)
 }
 
 func (f NewFile) upload(ctx context.Context, o *Options, fill func(draft *os.File) error) error {

@@ -45,12 +45,12 @@ type Pruning struct {
 type Kept struct {
 	Folder  string
 	Summary string
-	// Segment is its manifest's.
+	// Segment is its manifest's, if it is a base of the place's feed.
 	Segment uint64
 }
 
 // PlanPruning keeps a series' newest whole backups, all that began later or are running, whatever those build on,
-// and every folder that it cannot show to be the series' own. It changes nothing.
+// the newest base of the place's feed, and every folder that it cannot show to be the series' own. It changes nothing.
 func PlanPruning(ctx context.Context, place Storage, keep int, describe func(*Manifest) string, o Options) (*Pruning, error) {
 	s, err := o.openSeries(ctx, place)
 	if err != nil {
@@ -67,9 +67,14 @@ func PlanPruning(ctx context.Context, place Storage, keep int, describe func(*Ma
 		return nil, err
 	}
 	folders = slices.DeleteFunc(folders, func(f folder) bool { return f.closed })
+	base, baseFolder, err := o.newestBase(ctx, place, func(*Manifest) bool { return true })
+	if err != nil {
+		return nil, err
+	}
 	for _, f := range folders {
 		running, err := p.mayBeRunning(ctx, f)
-		if err == nil && (running || f.number >= slices.Min(whole)) {
+		isBase := base != nil && FolderName(baseFolder) == folderName(f.number)
+		if err == nil && (running || isBase || f.number >= slices.Min(whole)) {
 			err = p.keep(ctx, f, running, describe)
 		}
 		if err != nil {
@@ -116,7 +121,15 @@ func (p *Pruning) keep(ctx context.Context, f folder, running bool, describe fun
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", f, err)
 	}
-	p.Kept = append(p.Kept, Kept{folderName(f.number), describe(m), m.Segment})
+	kept := Kept{Folder: folderName(f.number), Summary: describe(m)}
+	isBase, err := p.isBaseIn(ctx, p.Storage, m)
+	if err != nil {
+		return err
+	}
+	if isBase {
+		kept.Segment = m.Segment
+	}
+	p.Kept = append(p.Kept, kept)
 	p.spare(f, m)
 	return p.checkFiles(ctx, f, m)
 }

@@ -288,6 +288,14 @@ func TestAnUnplannedCutOverNamesItsLossAndFencesTheShipper(t *testing.T) {
 }
 
 func TestASecondRegionIsRefilledAfterItsOwnRecovery(t *testing.T) {
+	goBack(t, func(s *commandtest.Shard) { s.Recovery = 99 })
+}
+
+func TestASecondRegionIsRefilledAfterAStartFromSnapshots(t *testing.T) {
+	goBack(t, func(s *commandtest.Shard) { s.Revival = originTime })
+}
+
+func goBack(t *testing.T, mark func(*commandtest.Shard)) {
 	o := newOrigin(t, 4)
 	s := newSecond(o)
 	o.base()
@@ -302,7 +310,8 @@ func TestASecondRegionIsRefilledAfterItsOwnRecovery(t *testing.T) {
 	})
 	o.run(2)
 	synctest.Test(t, s.followFor)
-	s.Shard(1).Rows, s.Shard(1).Recovery = older, 99
+	s.Shard(1).Rows = older
+	mark(s.Shard(1))
 	o.ship(feed.Header{End: true})
 	synctest.Test(t, func(t *testing.T) {
 		_, err := s.cutOver(t, false)

@@ -52,7 +52,9 @@ type S3Options struct {
 }
 
 type bucket struct {
-	client        *s3.Client
+	client *s3.Client
+	// renewKeys has the next request signed with credentials that are fetched anew.
+	renewKeys     func()
 	name, prefix  string
 	largestUpload int64
 	// leastPart and partsAtOnce are zero unless it is Hurried.
@@ -84,7 +86,8 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if err != nil {
 		return nil, err
 	}
-	c.Credentials = aws.NewCredentialsCache(aws.CredentialsProviderFunc(options.currentKeys))
+	keys := aws.NewCredentialsCache(aws.CredentialsProviderFunc(options.currentKeys))
+	c.Credentials = keys
 	client := s3.NewFromConfig(c, func(o *s3.Options) {
 		if base, ok := o.HTTPClient.(*awshttp.BuildableClient); ok { // which by now has AWS_CA_BUNDLE
 			o.HTTPClient = base.WithTimeout(0).WithTransportOptions(watchForStalls(cmp.Or(options.quiet, quietTime)))
@@ -97,7 +100,7 @@ func openBucket(ctx context.Context, place string, options S3Options) (*bucket, 
 	if client.Options().Region == "" {
 		return nil, errors.New("the bucket's region is not known: pass --s3-region, or set AWS_REGION")
 	}
-	return &bucket{client: client, name: name, prefix: prefix, largestUpload: cmp.Or(options.largestUpload, largestUpload), accepted: new(atomic.Bool)}, nil
+	return &bucket{client: client, renewKeys: keys.Invalidate, name: name, prefix: prefix, largestUpload: cmp.Or(options.largestUpload, largestUpload), accepted: new(atomic.Bool)}, nil
 }
 
 func newRetryer() aws.Retryer {
@@ -242,8 +245,13 @@ var sendAgain = retry.IsErrorRetryables{
 	}},
 }
 
+var errArchived = errors.New("the file is in an archive")
+
 // classify takes the outcome of a request. It marks a failure that may pass, and says what to do about some that do not.
 func (b *bucket) classify(err error) error {
+	if refusesKeys(err) { // whatever end their source has named
+		b.renewKeys()
+	}
 	switch {
 	case err == nil:
 		b.accepted.Store(true)
@@ -255,7 +263,7 @@ func (b *bucket) classify(err error) error {
 	case b.client.Options().Retryer.IsErrorRetryable(err), sendAgain.IsErrorRetryable(err).Bool():
 		return passingError{err}
 	case codeOf(err) == "InvalidObjectState":
-		return fmt.Errorf("the file is in an archive: have S3 restore it, and keep the bucket's archiving rules away from backups: %w", err)
+		return fmt.Errorf("%w: have S3 restore it, and keep the bucket's archiving rules away from backups: %w", errArchived, err)
 	case codeOf(err) == "PermanentRedirect":
 		return fmt.Errorf("the bucket is in another region than %s: pass --s3-region: %w", b.client.Options().Region, err)
 	}

@@ -1,15 +1,19 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/backup/s3test"
 )
@@ -143,4 +147,44 @@ func TestAnUploadInPartsWhoseEndIsRepeated(t *testing.T) {
 		fmt.Fprint(w, "<Result><UploadId>1</UploadId></Result>")
 	})
 	must(t, testOptions.put(t.Context(), b, "", strings.NewReader("more than one part")))
+}
+
+func TestKeysThatTheServerCallsExpiredAreFetchedAgainAtOnce(t *testing.T) {
+	var valid atomic.Value
+	valid.Store("first")
+	b := mockBucket(t, S3Options{fileKeysTime: time.Hour}, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.Header.Get("Authorization"), "="+valid.Load().(string)+"/") {
+			refuse(w, http.StatusBadRequest, "ExpiredToken")
+		}
+	})
+	must(t, b.Put(t.Context(), "", strings.NewReader("x")))
+	valid.Store("second")
+	writeKeys(t, "second")
+	_ = b.Put(t.Context(), "", strings.NewReader("x")) // which may be signed with the first
+	must(t, b.Put(t.Context(), "", strings.NewReader("x")))
+}
+
+// archiving is a place in which some files cannot be read.
+type archiving struct {
+	Storage
+	suffix string
+}
+
+func (a archiving) Folder(name string) Storage { return archiving{a.Storage.Folder(name), a.suffix} }
+
+func (a archiving) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	file, err := a.Storage.Open(ctx, name)
+	if whole := path.Join(a.String(), name); err == nil && strings.Contains(whole, "/000001/") && strings.HasSuffix(whole, a.suffix) {
+		return nil, errors.Join(errArchived, file.Close())
+	}
+	return file, err
+}
+
+func TestASeriesGoesOnPastArchivedFiles(t *testing.T) {
+	for _, suffix := range []string{".zst", manifestName} {
+		place, s := Dir(t.TempDir()), &shop{keys: map[string]string{"order": "placed"}}
+		s.begin(t, place)()
+		s.begin(t, archiving{place, suffix})()
+		wantKeys(t, archiving{place, suffix}, s.keys)
+	}
 }

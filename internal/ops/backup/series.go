@@ -182,10 +182,10 @@ func (s series) fitsItsNumber(ctx context.Context, f folder) (bool, error) {
 	return true, err
 }
 
-// soundManifest returns nil if a folder's is missing or damaged.
+// soundManifest returns nil if a folder's is missing, damaged or archived.
 func (s series) soundManifest(ctx context.Context, f folder) (*Manifest, error) {
 	m, err := s.readManifest(ctx, f, manifestName)
-	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, errArchived) {
 		return m, nil
 	}
 	return nil, fmt.Errorf("%s: %w", f, err)

@@ -41,12 +41,13 @@ func (b *bucket) address() placeAddress {
 func (a placeAddress) open(client aws.HTTPClient, signer *line) *bucket {
 	accepted := new(atomic.Bool)
 	accepted.Store(true) // the command has used its credentials by now
-	return &bucket{client: s3.New(s3.Options{
+	remote := remoteSigner{line: signer, refused: new(atomic.Bool)}
+	return &bucket{renewKeys: func() { remote.refused.Store(true) }, client: s3.New(s3.Options{
 		Region: a.Region, BaseEndpoint: a.Endpoint, HTTPClient: client, Retryer: newRetryer(),
 		EndpointOptions:            s3.EndpointResolverOptions{UseFIPSEndpoint: a.FIPS, UseDualStackEndpoint: a.DualStack},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		// Without any, the library would not ask for a signature.
-		Credentials: credentials.NewStaticCredentialsProvider("none", "none", ""), HTTPSignerV4: remoteSigner{signer},
+		Credentials: credentials.NewStaticCredentialsProvider("none", "none", ""), HTTPSignerV4: remote,
 	}, suitOtherServers), name: a.Bucket, prefix: a.Prefix, largestUpload: a.LargestUpload, accepted: accepted}
 }
 
@@ -60,12 +61,17 @@ type signing struct {
 	PayloadHash, Service, Region string
 	// At is in Unix seconds, by the server's clock if that is known to differ.
 	At int64
+	// Renew means that the server has refused the credentials of an earlier signature.
+	Renew bool `cbor:",omitempty"`
 }
 
-type remoteSigner struct{ *line }
+type remoteSigner struct {
+	*line
+	refused *atomic.Bool
+}
 
 func (s remoteSigner) SignHTTP(_ context.Context, _ aws.Credentials, r *http.Request, payloadHash, service, region string, at time.Time, _ ...func(*v4.SignerOptions)) error {
-	answer, err := s.ask(message{Sign: &signing{r.Method, r.URL.String(), "", r.Header, r.ContentLength, payloadHash, service, region, at.Unix()}})
+	answer, err := s.ask(message{Sign: &signing{r.Method, r.URL.String(), "", r.Header, r.ContentLength, payloadHash, service, region, at.Unix(), s.refused.Swap(false)}})
 	if err != nil {
 		return err
 	} else if answer.Sign == nil {
@@ -140,6 +146,9 @@ func (b *bucket) sign(ctx context.Context, t *task, s *signing) error {
 		return err
 	} else if !allowed {
 		return fmt.Errorf("a node may not %s %s", s.Method, address.RequestURI())
+	}
+	if s.Renew {
+		b.renewKeys()
 	}
 	o := b.client.Options()
 	keys, err := o.Credentials.Retrieve(ctx)

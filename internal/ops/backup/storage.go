@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Storage is the place of one backup. Names use slashes. It is safe for concurrent use.
@@ -15,7 +16,7 @@ import (
 type Storage interface {
 	// Put makes a file durable. It appears whole or not at all.
 	Put(ctx context.Context, name string, content io.ReadSeeker) error
-	// Create is Put, but fails with fs.ErrExist if there is such a file. An S3 server may not check that.
+	// Create is Put, but fails with fs.ErrExist if there is such a file. An S3 server or a file system may not check that.
 	Create(ctx context.Context, name string, content io.ReadSeeker) error
 	// Open fails with fs.ErrNotExist if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
@@ -75,6 +76,9 @@ func (o *Options) exists(ctx context.Context, in Storage, name string) (bool, er
 	err := o.get(ctx, in, name, func(io.Reader) error { return nil })
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
+	}
+	if errors.Is(err, errArchived) {
+		return true, nil
 	}
 	return err == nil, err
 }
@@ -143,9 +147,15 @@ func (d Dir) Put(_ context.Context, name string, content io.ReadSeeker) error {
 	return d.write(name, content, os.Rename)
 }
 
-// Create implements Storage.
+// Create implements Storage. Like some S3 servers, a file system that has no way to check does without that.
 func (d Dir) Create(_ context.Context, name string, content io.ReadSeeker) error {
-	return d.write(name, content, renameToNew)
+	return d.write(name, content, func(from, to string) error {
+		err := renameToNew(from, to)
+		if errors.Is(err, errors.ErrUnsupported) {
+			return os.Rename(from, to)
+		}
+		return err
+	})
 }
 
 func (d Dir) write(name string, content io.Reader, rename func(from, to string) error) error {
@@ -155,17 +165,19 @@ func (d Dir) write(name string, content io.Reader, rename func(from, to string) 
 	})
 }
 
-// renameToNew is os.Rename, but fails with fs.ErrExist if the name is taken.
-func renameToNew(from, to string) error {
-	if os.Link(from, to) == nil {
+// renameToNew is os.Rename, but fails with fs.ErrExist if the name is taken, or with errors.ErrUnsupported.
+// NFS has only links for that, and SMB only such renames.
+func renameToNew(from, to string) error { return renameToNewBy(os.Link, from, to) }
+
+func renameToNewBy(link func(from, to string) error, from, to string) error {
+	err := link(from, to)
+	switch {
+	case err == nil:
 		return os.Remove(from)
+	case errors.Is(err, syscall.EPERM), errors.Is(err, syscall.EACCES), errors.Is(err, errors.ErrUnsupported):
+		return renameUnlessTaken(from, to)
 	}
-	// Some file systems have no links. There the name is for a moment that of an empty file.
-	claim, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(claim.Close(), os.Rename(from, to))
+	return err
 }
 
 // writeWhole makes a durable file that appears whole or not at all, and that only its owner can read.

@@ -206,6 +206,9 @@ func blockBytesAfter(start []byte) (size int) {
 // decodeIndex returns a file's index and digest, and the blocks that follow them.
 func decodeIndex(file []byte) (x index, sum digest, blocks []byte, err error) {
 	rest, ours := bytes.CutPrefix(file, []byte(magic))
+	if len(file) == 0 {
+		return x, sum, nil, fmt.Errorf("%w: it is empty. If it is the last, as a killed shipper of release 0.10 could leave it, delete it", ErrDamaged)
+	}
 	if !ours {
 		return x, sum, nil, fmt.Errorf("%w: it starts with %.24q", ErrUnknown, file)
 	}

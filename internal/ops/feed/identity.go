@@ -19,7 +19,7 @@ const idForm = "cluster %d feed %d"
 
 // ErrUnconditional refuses a store on which two shippers would both think that they had written a segment.
 var ErrUnconditional = errors.New("the store ignores conditional writes (If-None-Match), which keep two shippers from overwriting each other: " +
-	"use a server that has them, such as Amazon S3 or MinIO, or a directory")
+	"use a server that has them, such as Amazon S3 or MinIO, or a directory on a file system with hard links or exclusive renames")
 
 // Identify returns the ids of the cluster and the feed in a place. It fails with ErrNone if there is none.
 func Identify(ctx context.Context, place Place) (of cluster.ID, id change.FeedID, err error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +24,7 @@ import (
 const (
 	// The active follower saves its plan at least once a beat. A spare takes over after silentBeats without that.
 	beat, silentBeats = time.Second, 5
-	// After so many beats it asks every shard whether `recover` has rebuilt it.
+	// After so many beats it asks every shard for its setbacks.
 	beatsPerInspection = 30
 )
 
@@ -39,7 +38,7 @@ const (
 var errDrifted = errors.New("a region's clocks were wrong when the base was loaded")
 
 // errRebuilt means that a shard may have lost changes that it had taken.
-var errRebuilt = errors.New("`spotkv recover` has rebuilt a shard")
+var errRebuilt = errors.New("`spotkv recover` has rebuilt a shard, or one has started from disks that may be snapshots")
 
 // feedPlan is how far a cluster has followed a feed.
 type feedPlan struct {
@@ -51,8 +50,8 @@ type feedPlan struct {
 	Position uint64
 	// OwnLeads are this cluster's from when the Bookmark got the source's. Together they tie the two running times.
 	OwnLeads *clock.Leads `cbor:",omitempty"`
-	// Recoveries are the shards' from before that base was loaded.
-	Recoveries []int64
+	// The setbacks are those from before the base was loaded.
+	setbacks
 	// Ended means that the last segment was the feed's end, and Forced that it was no planned one.
 	Ended, Forced bool
 	// Gaps are those of the next segment, which the cluster cannot pass without a later base.
@@ -278,23 +277,24 @@ func (r *Region) takeOver(ctx context.Context, last ingest.Pact) error {
 	if err != nil {
 		return err
 	}
-	recoveries, err := r.To.recoveries(ctx)
+	setbacks, err := r.To.setbacks(ctx)
 	if err != nil {
 		return err
 	}
-	p := feedPlan{ID: r.id, Recoveries: recoveries}
+	p := feedPlan{ID: r.id, setbacks: setbacks}
 	switch {
 	case stored != nil && stored.Decided:
 		return ingest.ErrFollowEnded
 	case stored == nil || stored.Segment == 0 || r.Afresh:
-	case parts[ofChanges].Copied && slices.Equal(stored.Recoveries, recoveries):
+	case parts[ofChanges].Copied && !setbacks.follow(&stored.setbacks):
 		p = *stored
+		p.setbacks = setbacks
 	default:
-		r.To.Tell("A shard may have lost what it was given, as after a recovery. The newest base is loaded again.")
+		r.To.Tell("A shard may have lost what it was given, as after a recovery or a start from snapshots. The newest base is loaded again.")
 	}
 	if err := r.checkClocks(ctx, &p); errors.Is(err, errDrifted) {
 		r.To.tellf("The newest base is loaded again, since %v.", err)
-		p = feedPlan{ID: r.id, Recoveries: recoveries}
+		p = feedPlan{ID: r.id, setbacks: setbacks}
 	} else if err != nil {
 		return err
 	}
@@ -338,10 +338,17 @@ func (r *Region) checkClocks(ctx context.Context, p *feedPlan) error {
 }
 
 func (r *Region) checkUnrecovered(ctx context.Context) error {
-	now, err := r.To.recoveries(ctx)
-	if err == nil && !slices.Equal(now, r.current().Recoveries) {
-		return errRebuilt
+	now, err := r.To.setbacks(ctx)
+	if err != nil {
+		return err
 	}
+	r.update(func(p *feedPlan, _ *RegionStatus) {
+		if now.follow(&p.setbacks) {
+			err = errRebuilt
+		} else {
+			p.setbacks = now
+		}
+	})
 	return err
 }
 

@@ -62,7 +62,7 @@ func (r *Region) loadBase(ctx context.Context, base *foundBase) error {
 	if err != nil {
 		return err
 	}
-	r.update(func(p *feedPlan, _ *RegionStatus) { *p = feedPlan{ID: p.ID, Saves: p.Saves, Recoveries: p.Recoveries} })
+	r.update(func(p *feedPlan, _ *RegionStatus) { *p = feedPlan{ID: p.ID, Saves: p.Saves, setbacks: p.setbacks} })
 	if err := r.save(ctx); err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (r *Region) takeOverEnd(ctx context.Context, acceptLoss bool) error {
 // forceEnd leaves a feed alone that would give the cluster nothing.
 func (r *Region) forceEnd(ctx context.Context) error {
 	base, _, err := backup.NewestBase(ctx, r.From, r.options())
-	if err == nil && base == nil {
+	if err == nil && base == nil && r.current().Segment == 0 {
 		err = fmt.Errorf("%s has no whole base yet, so there is nothing to cut over to", r.From)
 	}
 	if err != nil {

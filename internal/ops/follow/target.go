@@ -168,22 +168,6 @@ func (t *Target) highestPosition(ctx context.Context, part int) (highest uint64,
 	return highest, err
 }
 
-// recoveries returns the set of the shards' last recoveries, which no split changes.
-func (t *Target) recoveries(ctx context.Context) (all []int64, err error) {
-	var mu sync.Mutex
-	err = t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
-		v, err := t.ask(ctx, shard, false, ingest.RecoveryArgs())
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil && v.Int != 0 {
-			all = append(all, v.Int)
-		}
-		return err
-	})
-	slices.Sort(all)
-	return slices.Compact(all), err
-}
-
 // noteRefilled records that the shards which some recoveries recreated have all their keys, so that backups are whole again.
 func (t *Target) noteRefilled(ctx context.Context, recoveries []int64) error {
 	if len(recoveries) == 0 {

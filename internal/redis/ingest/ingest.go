@@ -15,6 +15,7 @@ func init() {
 	command.RegisterHidden("_refilled", 2, command.Write|command.PassesDoor, none, noteRefilled)
 	command.RegisterHidden("_regained", 2, command.Write|command.PassesDoor, none, noteRegained)
 	command.RegisterHidden("_recovery", 1, reads, none, tellRecovery)
+	command.RegisterHidden("_revival", 1, reads, none, tellRevival)
 	command.RegisterHidden("_stamps", -2, reads, none, tellStamps)
 	command.RegisterHidden("_foreign", 3, reads, none, foreignStamps)
 	command.RegisterHidden("_restored", -2, reads, none, restored)

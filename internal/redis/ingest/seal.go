@@ -32,3 +32,8 @@ func seal(x *command.Request, _ command.Args) error {
 func RecoveryArgs() command.Args { return command.Words("_recovery") }
 
 func tellRecovery(x *command.Request, _ command.Args) error { return x.Integer(int64(x.Recovery)) }
+
+// RevivalArgs asks a shard for its cluster.Config.LastRevival. It needs cluster format 9.
+func RevivalArgs() command.Args { return command.Words("_revival") }
+
+func tellRevival(x *command.Request, _ command.Args) error { return x.Integer(int64(x.Revival)) }

@@ -1,10 +1,11 @@
 package serve
 
 import (
+	"time"
+
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/core/replica/entry"
-	"time"
 )
 
 // Shipped changes are deleted through the log. That rides on the shard's next entry, unless much is waiting.
