@@ -126,6 +126,8 @@ func (s *fieldStep) result(old int64) (value int64, ok bool) {
 	// An unsigned field is set to a negative number's bits, which are too many.
 	tooHigh := value > greatest || (value < 0 && !s.signed)
 	tooLow := value < least
+	// Valkey's own check overflows for a number that is so far below the field's greatest, and takes it for too high.
+	tooHigh = tooHigh || (tooLow && greatest-value < 0)
 	if s.adds {
 		value += old
 		tooHigh = s.operand > 0 && (value > greatest || value < old)

@@ -189,8 +189,9 @@ func (s *sorting) weigh(x *Request, item *sortItem) (err error) {
 	if s.alphabetic || weight == nil {
 		return err
 	}
+	numeral, _, _ := bytes.Cut(weight, []byte{0}) // Valkey reads it as a C string
 	var isNumber bool
-	item.number, isNumber = x.parseScore(weight)
+	item.number, isNumber = x.parseScore(numeral)
 	if !isNumber {
 		return Errorf("One or more scores can't be converted into double")
 	}

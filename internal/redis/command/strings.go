@@ -400,6 +400,10 @@ func msetex(x *Request, args Args) error {
 		if err != nil {
 			return err
 		}
+		if x.Notify != 0 && expiry != 0 && expiry <= x.LapsedUntil() { // unlike SET, Valkey stores it first, which has events
+			h.Kind, h.Payload, h.Expiry = keyspace.StringKind, pair[1], expiry
+			x.Save(&h)
+		}
 		x.saveString(&h, pair[1], &o, expiry)
 	}
 	return x.Integer(1)
