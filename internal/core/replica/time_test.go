@@ -73,3 +73,18 @@ func TestTermTimeGoesBackWithALargeStepOfTheDate(t *testing.T) {
 		t.Error("TIME does not follow a date that is set back by an hour, as it does on Valkey")
 	}
 }
+
+// A script across shards takes its TIME from reads at their leaders, which may come before any write.
+func TestAReadAtTheLeaderSeesTimeRiseWhenTheDateIsSetBack(t *testing.T) {
+	w := newStory(t)
+	w.do("cluster", []string{"5", "5"})
+	const seconds = "return(tonumber(redis.call('time')[1])>=tonumber(ARGV[1])and(1)or(0))"
+	before := strconv.Itoa(int(w.wall() / 1000))
+	for _, m := range w.machines {
+		m.lead = -5000
+	}
+	w.run(10 * time.Millisecond)
+	read := w.attempt(1, "EVAL_RO "+seconds+" 0 "+before)
+	read.Write, read.Sent = false, 0
+	w.arrives("1", read, "1")
+}
