@@ -34,19 +34,20 @@ func (c *session) dbsize(args command.Args) ([]byte, error) {
 	})
 }
 
-func (s *Shared) census(k command.Keyspace, expiring bool) (command.Census, error) {
+// quickCensus may count expired keys that are still stored, and reads few rows however large the shards are.
+func (s *Shared) quickCensus(k command.Keyspace, expiring bool) (command.Census, error) {
 	return survey(s, func() (command.Census, error) { return k.QuickCensus(expiring) })
 }
 
 func (s *Shared) countKeys(k command.Keyspace) (command.Census, error) {
 	last := &s.lastCount
 	if s.Backend.Map().Len() <= hugeShards {
-		return s.census(k, false)
+		return survey(s, func() (command.Census, error) { return k.Census(false) })
 	}
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if last.ended == 0 || s.Mono()-last.ended >= countRest {
-		census, err := s.census(k, false)
+		census, err := s.quickCensus(k, false)
 		if err != nil {
 			return census, err
 		}
@@ -60,7 +61,7 @@ func (s *Shared) keyspaceSection(k command.Keyspace) ([]any, error) {
 	if s.Backend.Map().Len() > hugeShards {
 		return nil, errHugeCensus
 	}
-	census, err := s.census(k, true)
+	census, err := s.quickCensus(k, true)
 	section := []any{"Keyspace"}
 	for db, n := range census {
 		if n.Keys > 0 {
