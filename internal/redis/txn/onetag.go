@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -33,6 +34,8 @@ type tagCall struct {
 	result     router.Result
 	end        func()
 	results    []Result
+	// singlyUntil is how long requests go one at a time, after a full shard has refused several together.
+	singlyUntil time.Duration
 	// single is the room for results, until a batch has several.
 	single [1]Result
 }
@@ -53,6 +56,9 @@ func (s *Stream) callTag(requests []Request, done func([]Result)) router.Call {
 	if t.takeResult == nil {
 		t.takeResult, t.end = s.takeTagsResult, s.endTagCall
 		t.results = t.single[:0]
+	}
+	if len(requests) > 1 && t.singlyUntil != 0 && s.c.mono() < t.singlyUntil {
+		requests = requests[:1]
 	}
 	t.requests, t.done = requests, done
 	t.write, t.givenUp = first.Write, false
@@ -120,6 +126,11 @@ func (s *Stream) endTagCall() {
 	result := t.result
 	t.result = router.Result{}
 	s.worked += result.Worked
+	if len(t.requests) > 1 && !t.givenUp && lackedRoom(result.Err) {
+		s.callSingly()
+		s.mu.Unlock()
+		return
+	}
 	switch {
 	case result.Err != nil:
 		t.fail(result.Err)
@@ -132,6 +143,24 @@ func (s *Stream) endTagCall() {
 	t.reset()
 	s.mu.Unlock()
 	done(results)
+}
+
+// lackedRoom reports whether a call has had no effect because it would have grown a full shard.
+func lackedRoom(err error) bool {
+	if err == nil {
+		return false
+	}
+	cause, ok := errors.AsType[*router.Error](err)
+	return ok && cause.Full && errors.Is(err, router.ErrNotApplied)
+}
+
+// callSingly goes on with only the first request of a call that a full shard has refused. That one may be a deletion, which the shard takes.
+func (s *Stream) callSingly() {
+	t := &s.tagCall
+	requests, done := t.requests, t.done
+	t.reset()
+	t.singlyUntil = s.c.mono() + remembered
+	s.c.backend.Submit(s.callTag(requests, done))
 }
 
 func (t *tagCall) reset() {
