@@ -40,3 +40,15 @@ While the last try is unanswered, the gateway cannot take the others back. **If 
 That used to take a dead gateway too. Any way that leaves the hot key unlocked has this, since only that shard knows the outcome.
 
 Transactions on two equally hot keys, and scripts across shards, gain nothing.
+
+## Why those locks cannot be freed sooner
+
+Take a transaction on a shard A, which has saved its try, and the hot shard H, which goes away once the last try has been sent. There are two histories:
+
+1. H saved the try, and showed its rows to a reader before it went. A must show its own.
+2. H never got the try, or refused it. A must never show them.
+
+The gateway and A have heard the same in both. `TestTermOnlyAHotShardThatIsAwayKnowsHowItsTransactionEnded` plays that pair.
+To abort safely in both, H would have to keep its rows from readers until somebody else had saved its vote. That is the lock which this design removes.
+
+So the choice is between these locks and the first row of the table: with no fault at all, a p99 of 3.4 s and 3.3% of transactions failed. The locks are of the few transactions in flight, and only while a shard has lost its majority. They stay.

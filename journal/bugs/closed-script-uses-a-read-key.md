@@ -26,3 +26,11 @@ The leader's stamps hide that unless the earlier write has leeway, as a large or
 **Cost.** About nine bytes for each tag of each computed command, in the reply of its run. A closed client's straying script is now given up after its run, and no longer at its first fetch.
 
 **Tests.** `TestAClosedScriptDoesNotOverwriteAKeyThatItsBatchReads`, `TestACallerIsToldOfTheUndeclaredTagsThatItsScriptUses`, `TestAScriptIsNotConfirmedBeforeTheShardOfAnUndeclaredKey` and `TestAScriptThatHoldsLocksWaitsAtTheFenceOfAFurtherTag` each failed without the fix.
+
+## The late write that the tester did not trace
+
+The tester saw five late writes in 255,000 closes, of which four were scripts' as above. Its load and its logs were not kept, so the fifth cannot be named for sure.
+`random_timeouts` was written to find it. It mixes nine forms of write on plain connections, and checks the order of every key.
+On 0.10 it showed one late write in 22,720 closes, a script's on an undeclared key. With these fixes it showed none in 62,480.
+
+Two causes fit a write that is no straying script's. One is the second way above, in which the *later* command is the script. The other is a close over TLS, which that tester's load had, and which another tester has since shown to be missed (`tls_close_goes_unseen`).
