@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os/exec"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
@@ -30,7 +33,17 @@ func (c *fedCluster) awaitSame(source *fedCluster) {
 	mark := fmt.Sprint(time.Now().UnixNano())
 	source.shipped()
 	source.insist("set", "latest", mark)
-	c.until("the follower has caught up", func() bool { return c.client.Get(c.Context(), "latest").Val() == mark })
+	c.until("the follower has caught up", func() bool { return c.getStale("latest").Val() == mark })
+}
+
+// getStale reads a key of a cluster that follows.
+func (c *fedCluster) getStale(key string) *redis.StringCmd {
+	commands := c.client.Pipeline()
+	commands.ReadOnly(c.Context())
+	get := commands.Get(c.Context(), key)
+	commands.ReadWrite(c.Context())
+	_, _ = commands.Exec(c.Context()) // whose error the GET has too
+	return get
 }
 
 // contents returns all that a backup has, but for what expires at once, and for the gateways' own tokens.
@@ -118,8 +131,8 @@ func TestARegionIsCutOverAndBack(t *testing.T) {
 	b.baseAfter(1)
 	follower = a.background(a.follow(b))
 	a.awaitSame(b)
-	if err := a.client.Get(t.Context(), "payments").Err(); err == nil {
-		t.Error("a key that the base lacks has stayed")
+	if err := a.getStale("payments").Err(); !errors.Is(err, redis.Nil) {
+		t.Errorf("a key that the base lacks gives %v", err)
 	}
 
 	t.Log("an unplanned cut-over, while the source's shipper is away")

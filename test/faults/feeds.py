@@ -139,6 +139,13 @@ def contents(client):
     return found
 
 
+def retired_keys(fleet):
+    """A Valkey with the keys of a cluster that has been cut over, and so refuses reads."""
+    name = f"{uuid.uuid4().hex}.rdb"
+    need((done := fleet.command("export", "--to", fleet.path(name))).returncode == 0, f"the export failed: {done.stderr}")
+    return Valkey(settings=f"appendonly no\ndir {os.path.dirname(fleet.path(name))}\ndbfilename {name}\n")
+
+
 def expect_same(wanted, got, what):
     differing = sorted(key for key in wanted.keys() | got.keys() if wanted.get(key) != got.get(key))
     for key in differing[:5]:

@@ -36,6 +36,7 @@ const Format8 Format = 8
 //   - the marks between the requests of a share, and the whole values that a transaction then stages for the feed
 //   - a gateway's token on a request that names no key
 //   - the item of an image that names the format
+//   - a body's flag for stale reads, and the refusal of other reads by a shard that follows
 const Format9 Format = 9
 
 // Formats is the range that a release can work in.

@@ -70,11 +70,13 @@ func (b *bench) play(r *replayer, lines ...string) error {
 	return err
 }
 
-// want sends a client's command.
+// want sends the command of a client that has sent READONLY.
 func (b *bench) want(line, reply string) {
 	b.t.Helper()
 	args := command.Words(strings.Fields(line)...)
-	got, err := b.call(b.t.Context(), cluster.Point(cluster.Hash(args[1])), true, command.Body(args))
+	body := command.Body(args)
+	command.AddToProto(body, command.StaleReads)
+	got, err := b.call(b.t.Context(), cluster.Point(cluster.Hash(args[1])), true, body)
 	if must(b.t, err); !strings.HasPrefix(strings.Join(strings.Fields(string(got)), " ")+" ", reply+" ") {
 		b.t.Fatalf("%s: got %q, want %q", line, got, reply)
 	}

@@ -79,6 +79,7 @@ func ready(x *Request, args Args) error {
 	if Is(args[1], "_ready") {
 		return ErrMalformed
 	}
+	x.staleReads = true // a count only wakes a client, whose own command the shard may then refuse
 	x.answer(LookupAny(args[1]), args[1:])
 	if v, err := Reply(x.Out[start:]); err != nil {
 		x.Ready = wire.MaxTakes

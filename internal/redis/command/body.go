@@ -39,6 +39,9 @@ func AppendHeader(dst []byte, proto resp.Proto, extent Extent) []byte {
 	return append(dst, bodyVersion, byte(proto), byte(extent))
 }
 
+// AddToProto adds a flag such as StaleReads to the protocol in a body's header.
+func AddToProto(body []byte, flag resp.Proto) { body[1] |= byte(flag) }
+
 // EncodedLen returns at least the length that Append adds.
 func EncodedLen[T resp.Text](args []T) int {
 	n := binary.MaxVarintLen32

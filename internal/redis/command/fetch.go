@@ -45,7 +45,7 @@ func fetchKeys(x *Request, args Args) error {
 	p := piece{x: x}
 	p.encoded = codec.AppendUints(nil, imageShard, keyspace.RowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
 		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
-	if settings := settingsOf(x.Call); settings != 0 {
+	if settings := settingsOf(x); settings != 0 {
 		p.encoded = codec.AppendUints(p.encoded, imageSettings, settings)
 	}
 	for r := codec.NewReader(args[1]); r.More(); {

@@ -113,13 +113,6 @@ func checkTimeout(arg []byte) error {
 	return nil
 }
 
-// role answers as a master at offset zero, since a gateway takes writes and is nobody's replica.
-func role(x *Request, _ Args) error {
-	x.Out = resp.AppendBulk(resp.AppendArray(x.Out, 3), "master")
-	x.Out = resp.AppendArray(resp.AppendInt(x.Out, 0), 0)
-	return nil
-}
-
 // wait has nothing to wait for: its reply follows those of the connection's earlier writes.
 func wait(x *Request, args Args) error {
 	if _, err := parseInt(args[1]); err != nil {

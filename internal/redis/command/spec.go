@@ -18,7 +18,7 @@ import (
 type Args = [][]byte
 
 // Flags are a command's traits.
-type Flags uint8
+type Flags uint16
 
 const (
 	// Write marks a command that may change keys.
@@ -35,8 +35,10 @@ const (
 	bulk
 	// internal marks a command that only gateways and the Go client send.
 	internal
-	// PassesDoor marks a hidden write that a shut shard takes. It changes no key, or finishes what began before the shard was shut.
+	// PassesDoor marks a hidden write that a shut shard takes. It changes no key by itself, or finishes what began before the shard was shut.
 	PassesDoor
+	// reveals marks a hidden read whose reply tells a client of keys, so that a shut shard may refuse it.
+	reveals
 )
 
 // KeyRange says which arguments are keys. A negative Last counts from the end,

@@ -132,7 +132,7 @@ func (c *session) hello(args command.Args) ([]byte, error) {
 	}
 	out := appendBulks(proto.AppendMap(nil, 7), "server", "redis", "version", redisVersion, "proto")
 	out = resp.AppendInt(appendBulks(resp.AppendInt(out, int64(proto)), "id"), c.pipe.id)
-	return resp.AppendArray(appendBulks(out, "mode", c.mode.String(), "role", "master", "modules"), 0), nil
+	return resp.AppendArray(appendBulks(out, "mode", c.mode.String(), "role", c.shared.role.String(), "modules"), 0), nil
 }
 
 func appendBulks(dst []byte, texts ...string) []byte {
@@ -150,7 +150,7 @@ func (c *session) reset(command.Args) ([]byte, error) {
 	if c.trusted {
 		c.greeted = c.pipe.now
 	}
-	c.proto = resp.RESP2
+	c.proto, c.staleReads = resp.RESP2, false
 	c.logOut()
 	return resp.AppendSimple(nil, "RESET"), c.setName(nil)
 }

@@ -16,6 +16,7 @@ type handler func(*session, command.Args) ([]byte, error)
 
 var handlers = map[string]handler{
 	"hello": (*session).hello, "auth": (*session).auth, "client": (*session).client,
+	"role": (*session).role, "readonly": (*session).readOnly, "readwrite": (*session).readOnly,
 	"reset": (*session).reset, "quit": (*session).quit, "acl": describeUsers,
 	"multi": (*session).multi, "exec": (*session).exec, "discard": (*session).discard,
 	"watch": (*session).watch, "unwatch": (*session).unwatch,
@@ -184,7 +185,8 @@ func (c *session) submit(o op, args command.Args, then func()) {
 		args = c.shared.insure(&o, args)
 	}
 	args = c.tx.db.In(args)
-	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), c.proto, command.Prefix)
-	o.body, o.proto, o.ordered = command.Append(body, args...), c.proto, c.ordered()
+	o.proto = c.proto | c.shared.staleFlag(c.staleReads)
+	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), o.proto, command.Prefix)
+	o.body, o.ordered = command.Append(body, args...), c.ordered()
 	c.enqueue(o, then)
 }

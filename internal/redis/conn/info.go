@@ -27,7 +27,7 @@ func (c *session) info(args command.Args) ([]byte, error) {
 		{"Persistence", "loading", 0},
 		{"Stats", "total_connections_received", s.accepted.Load(), "total_commands_processed", s.commands.Load(),
 			"keyspace_hits", hits, "keyspace_misses", misses, "notapplied_replies", s.failures[0].Load(), "unknown_replies", s.failures[1].Load()},
-		{"Replication", "role", "master"},
+		{"Replication", "role", &s.role},
 		s.counts.errorSection(),
 		{"Cluster", "cluster_enabled", int(c.mode)},
 	}
@@ -36,10 +36,15 @@ func (c *session) info(args command.Args) ([]byte, error) {
 	}
 	// Clients send a plain INFO as they connect, which must not depend on every shard.
 	if !asksFor(args, "keyspace", "all", "everything") {
-		return infoReply(proto, args, sections), nil
+		if len(args) > 1 && !asksFor(args, "replication", "default") {
+			return infoReply(proto, args, sections), nil
+		}
+		return c.withRole(args, func() []byte { return infoReply(proto, args, sections) })
 	}
 	if !asksFor(args, "keyspace") {
-		return c.visit(op{hash: noKeys}, args, func(k command.Keyspace) ([]byte, error) {
+		return c.answerBy(op{hash: noKeys}, args, func(call Caller, _ time.Duration) ([]byte, error) {
+			s.askRoleIfDue(call)
+			k := s.keyspaceOver(0, s.allowingStale(call))
 			return infoReply(proto, args, append(sections, s.recentKeyspace(k)...)), nil
 		})
 	}

@@ -49,7 +49,11 @@ func (s *Shared) keyspaceOver(db command.DB, call Caller) command.Keyspace {
 // visit is answerBy for a job on the connection's database.
 func (c *session) visit(o op, args command.Args, run func(command.Keyspace) ([]byte, error)) ([]byte, error) {
 	s, db := c.shared, c.tx.db
+	stale := c.staleReads || command.Is(args[0], "info") // whose counts are for monitors
 	return c.answerBy(o, args, func(call Caller, _ time.Duration) ([]byte, error) {
+		if stale {
+			call = s.allowingStale(call)
+		}
 		return run(s.keyspaceOver(db, func(q router.Call) router.Result {
 			if o.hash == anyTag && !q.Write {
 				q.Fencing = router.AllTags

@@ -29,6 +29,8 @@ type session struct {
 	known    atomic.Bool
 	quitting bool
 	wishes   wishes
+	// staleReads means that the client has sent READONLY.
+	staleReads bool
 	// wantsNotices means that the client has asked to be told of a successor.
 	wantsNotices bool
 	tx           transaction

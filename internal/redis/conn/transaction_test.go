@@ -20,8 +20,8 @@ func TestAGetBehindASetThatAShutShardRefusesReadsItsKey(t *testing.T) {
 		pact := ingest.Pact{Job: 1, Runner: 1, Stage: ingest.Following}
 		w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("k")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
 		s := w.dial()
-		s.ask("set k v", "get k", "incr k", "exists k")
-		if got := fmt.Sprintf("%.10s", s.replies); got != `[-"READONLY nil -"READONLY 0]` {
+		s.ask("readonly", "set k v", "get k", "incr k", "exists k")
+		if got := fmt.Sprintf("%.10s", s.replies[1:]); got != `[-"READONLY nil -"READONLY 0]` {
 			t.Errorf("got %s", got)
 		}
 		w.finish()

@@ -470,8 +470,8 @@ func TestAShutShardServesTheReadsBetweenPatientWrites(t *testing.T) {
 		pact := ingest.Pact{Job: 1, Runner: 1, Stage: ingest.Following}
 		w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("rq:n")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
 		s := w.dial()
-		s.ask("incr rq:n", "exists rq:n", "incr rq:n")
-		if got := fmt.Sprintf("%.10s", s.replies); got != `[-"READONLY 0 -"READONLY]` {
+		s.ask("readonly", "incr rq:n", "exists rq:n", "incr rq:n")
+		if got := fmt.Sprintf("%.10s", s.replies[1:]); got != `[-"READONLY 0 -"READONLY]` {
 			t.Errorf("got %s", got)
 		}
 		w.finish()

@@ -37,16 +37,15 @@ const watchedRun = 1
 
 var planName, cutOverName = []byte{keyspace.OfFollow, 1}, []byte{keyspace.OfFollow, 2}
 
-// Stage is how far a follow has come in one shard.
-type Stage uint8
+// Stage is how far a follow has come in one shard. Its door reads that too.
+type Stage = command.Stage
 
-// The stages. An Ending shard refuses its follower, and is still shut.
-// A Retired one is shut since its cluster has been cut over to another. It may begin a follow, which replaces its keys.
+// The stages.
 const (
-	Open Stage = iota
-	Following
-	Ending
-	Retired
+	Open      = command.Open
+	Following = command.Following
+	Ending    = command.Ending
+	Retired   = command.Retired
 )
 
 // Pact is a shard's record of its latest follow.

@@ -38,6 +38,7 @@ def story():
             done = fleet.spotkv(*words, "--cut-over")
         expect(done.returncode == 0, f"the cut-over said {done.stderr[-400:]}")
     time.sleep(2)
+    client = retired_keys(fleet)
     wanted = contents(client) | details(client)
     expect_same(wanted, contents(server) | details(server), "the server")
     for db, key in [name for name in wanted if name[0] == 0]:

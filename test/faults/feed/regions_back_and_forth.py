@@ -118,7 +118,8 @@ def turn(number, kind, first, second):
         consumer.valkey = second.client
         expect((done := consumer.catch_up()).returncode == 0, f"`changes` said {done.stderr[-300:]}")
         say(consumer.lines, "lines were left out")
-    expect_same(contents(first.client) | details(first.client), contents(second.client) | details(second.client), f"after turn {number} ({kind}), the second cluster")
+    old = retired_keys(first.fleet)
+    expect_same(contents(old) | details(old), contents(second.client) | details(second.client), f"after turn {number} ({kind}), the second cluster")
     say(f"turn {number} ({kind}): {len(has)} keys, {len(saved)} transfers, {second.fleet.health()}")
 
 
