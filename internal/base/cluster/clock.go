@@ -41,6 +41,8 @@ type Clock struct {
 	// gap is what this machine has counted since, and missed what it may have failed to count. Both are zero while it is sure.
 	gap, missed Millis
 	sure        bool
+	// pooled is as in Reading.
+	pooled bool
 	// dated means that it has heard a majority of the cell's wall clocks.
 	dated bool
 	// broken is when its last gap ended, and mono is the last Advance, on the monotonic clock.
@@ -61,6 +63,8 @@ type Reading struct {
 	// Time has surely come. Count has the sender's gap in it too, or is zero if it cannot tell how long that was.
 	Time, Count Millis
 	Sure        bool
+	// Pooled means that a Time with no Count is the latest in the logs of most of the sender's cell.
+	Pooled bool `cbor:",omitempty"`
 	// Wall is zero from a node that has no running time, but goes by the wall clocks as it always has.
 	Wall, Lead Millis
 }
@@ -177,7 +181,7 @@ func (c *Clock) Current(a *Answer) bool { return a.Asked >= c.broken && a.Asked 
 
 // Reading returns what to tell a peer.
 func (c *Clock) Reading() Reading {
-	r := Reading{Time: c.time, Sure: c.sure, Wall: c.wall, Lead: c.lead}
+	r := Reading{Time: c.time, Sure: c.sure, Pooled: c.pooled && !c.sure, Wall: c.wall, Lead: c.lead}
 	if c.missed != unbounded {
 		r.Count = c.time + c.gap
 	}
@@ -248,6 +252,16 @@ func (c *Clock) Reckon(now Now, answers []Answer, cell, inTouch int, founder boo
 	c.gap, c.missed, c.sure = 0, 0, true
 	return c.reckonDate(now, answers, leads, cell) || disputed
 }
+
+// Pool is for a clock that waits, where no machine can tell how long it was down. It goes on from the latest time that any has logged.
+func (c *Clock) Pool(now Now, answers []Answer) {
+	if c.time != 0 {
+		c.time, c.pooled = max(c.time, c.countGap(now, answers, false)), true
+	}
+}
+
+// SpeaksForCell reports whether it is more than one machine's log, which may be far behind its cell's.
+func (r *Reading) SpeaksForCell() bool { return r.Pooled || r.Count != 0 || r.Time == 0 }
 
 // follow ends a gap by peers that are sure.
 func (c *Clock) follow(peers *spans) {

@@ -24,7 +24,7 @@ const (
 )
 
 var errUnknownDowntime = errors.New("the machine has rebooted with no time daemon, and cannot tell the time until it hears most of its cell, " +
-	"and each cell that shares its shards: start those machines, or run `recover`")
+	"and of each cell that shares its shards: start those machines, or run `recover`")
 
 // census gathers peers' readings for the clock.
 type census struct {
@@ -53,7 +53,7 @@ type census struct {
 	differing cluster.NodeID
 	// started means that the clock has been sure.
 	started bool
-	// heardCells have answered since the start. Those that were away had been given up before it.
+	// heardCells have told the latest time in their logs since the start. Those that were away had been given up before it.
 	heardCells, away []cluster.CellID
 	// hearsMost is inquiry.hearsMostClocks.
 	hearsMost func(heard func(*roster.Peer) bool) bool
@@ -216,7 +216,7 @@ func (c *census) onAnswer(h *wire.Header, pong *wire.Pong) {
 	if !c.clock.Current(&answer) || (!foreign && (p == nil || p.Fenced)) {
 		return
 	}
-	if !slices.Contains(c.heardCells, pong.Cell) {
+	if answer.SpeaksForCell() && !slices.Contains(c.heardCells, pong.Cell) {
 		c.heardCells = append(c.heardCells, pong.Cell)
 	}
 	scale := c.cells.scales.Of(pong.Cell)
@@ -260,10 +260,11 @@ func (c *census) awaitsLaterLogs() bool {
 		excused := row.Vacant || slices.Contains(c.away, row.Cell)
 		return c.mayGuide(row.Cell) && !excused && !slices.Contains(c.heardCells, row.Cell)
 	}
-	heard := func(p *roster.Peer) bool {
-		return slices.ContainsFunc(c.answers, func(a cluster.Answer) bool { return a.From == p.ID })
-	}
-	return !c.hearsMost(heard) || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
+	return !c.hearsMost(c.hasAnswered) || (c.cells.grown() && slices.ContainsFunc(c.cells.atlas, unheard))
+}
+
+func (c *census) hasAnswered(p *roster.Peer) bool {
+	return slices.ContainsFunc(c.answers, func(a cluster.Answer) bool { return a.From == p.ID })
 }
 
 func (c *census) reckon() {
@@ -278,6 +279,9 @@ func (c *census) reckon() {
 		return
 	}
 	if c.awaitsLaterLogs() {
+		if c.hearsMost(c.hasAnswered) {
+			c.clock.Pool(c.now, c.answers)
+		}
 		c.fresh = false
 		return
 	}

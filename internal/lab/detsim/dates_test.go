@@ -138,6 +138,14 @@ func TestMachinesThatStartLastEndNoLifetimeEarly(t *testing.T) {
 			s.rebootFirstThoseThatStoppedFirst(t, s.inCell(0))
 		})
 	})
+	t.Run("another cell, but for one machine", func(t *testing.T) {
+		inGrowingFleet(t, 0, scripted, func(s *stage) {
+			s.addCell(0)
+			s.await(time.Minute, s.straddling)
+			s.awaitHomes()
+			s.rebootFirstThoseThatStoppedFirst(t, append(s.inCell(0), s.inCell(1)[0]))
+		})
+	})
 }
 
 // Half of a cell is drained and switched off. The rest reboots before the planner has given those up.
