@@ -59,7 +59,7 @@ func TestWorkerMutants(t *testing.T) {
 		"a call that has no deadline":                  {beforeDispatch, "has landed", edit{"redis/txn/onetag.go", "Deadline: first.Deadline, ", ""}},
 		"a transaction whose hold begins when it runs": {"^TestATransactionDoesNotLandAfterAPauseJustBeforeItIsPlanned$", "has landed", edit{"redis/txn/stream.go", "cmp.Or(requests[0].Deadline, ", "cmp.Or(0, "}},
 		"a pause between turns that goes unseen":       {beforeDispatch, "has landed", edit{"redis/conn/pauses.go", "gap > p.shared.WriteHold+watchEvery", "false"}},
-		"a resend that is taken for a new write":       {workers, "landed twice", edit{"redis/conn/resends.go", "o.refusal = errResent", ""}},
+		"a resend that is taken for a new write":       {workers, "landed twice", edit{"redis/conn/resends.go", "resend.refusal = errResent", ""}},
 		"an expired token that does not count":         {longStall, "the count is $2", edit{"redis/command/horizon.go", "h.Record = h.Stored\n\tif", "if"}},
 		"a horizon that leaps over an outage": {longStall, "UNKNOWN",
 			edit{"redis/command/horizon.go", "z.movedAt.Add(-LongestDoubt)", "x.Now.Add(-LongestDoubt)"}},

@@ -6,11 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sound has the kernel ask a quiet socket's peer for a sign of life every second, until undo is called. It ends the connection if two go unanswered.
+// sound has the kernel ask a quiet socket's peer for a sign of life every second, until undo is called. It ends the connection after
+// the most tries that Linux allows. A client that is cut off never learns of that end, and may then wait for good.
 func sound(socket net.Conn) (undo func()) {
 	options := []struct{ level, name, value int }{
 		{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
-		{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 2},
+		{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 127},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 1},
 	}

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestASoundedClientIsHeardOrLost(t *testing.T) {
+func TestASoundedClientsSilenceShowsAndEndsNothing(t *testing.T) {
 	t.Parallel()
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
@@ -36,9 +36,9 @@ func TestASoundedClientIsHeardOrLost(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for seen := trafficOf(socket); !seen.Closed; seen = trafficOf(socket) {
-		if time.Sleep(50 * time.Millisecond); seen.Unheard > 20*time.Second {
-			t.Fatal("the connection outlasts a cut")
+	for seen := trafficOf(socket); seen.Unheard < 4*time.Second; seen = trafficOf(socket) {
+		if time.Sleep(50 * time.Millisecond); seen.Closed || seen.Quiet > time.Minute {
+			t.Fatalf("the cut does not show as a silence: %+v", seen)
 		}
 	}
 }

@@ -94,6 +94,30 @@ func WithToken(args, once Args, spans bool, format cluster.Format) (_ Args, adds
 	return append(slices.Clip(args), Append(nil, once...)), true
 }
 
+// TokenKey returns the key at whose tag a command or a Transaction has its dated token. That is the empty key if it names none.
+func TokenKey(args Args) []byte {
+	commands := []Args{args}
+	if Is(args[0], "_exec") {
+		commands = nil
+		var sources Sources
+		for _, encoded := range args[2:] {
+			queued, _, _ := sources.read(encoded, nil)
+			commands = append(commands, queued)
+		}
+	}
+	for _, words := range commands {
+		spec, err := Find(words)
+		if err != nil {
+			continue
+		}
+		keys, _ := spec.KeysIn(words)
+		if len(keys) > 0 {
+			return keys[0]
+		}
+	}
+	return []byte{}
+}
+
 // OwnTokenLife returns how long the token is remembered that a client has given a whole command or Transaction, or zero if it has given none.
 // It is LongestDoubt at most.
 func OwnTokenLife(args Args) time.Duration {

@@ -21,11 +21,18 @@ type abandoned struct {
 	until atomic.Int64
 
 	mu sync.Mutex
-	// ends has when each one with a digest is forgotten, and order has them all as they came.
-	ends  map[uint64][]time.Duration
+	// ends has those with each digest, and order has them all as they came.
+	ends  map[uint64][]leftOne
 	order deque.Deque[leftDigest]
 	// slots has when each slot is forgotten. It is nil until it is needed.
 	slots []time.Duration
+}
+
+// leftOne is a volley or a write, and when it is forgotten.
+type leftOne struct {
+	until time.Duration
+	// token is zero unless it is a write that has one.
+	token sentToken
 }
 
 type leftDigest struct {
@@ -33,12 +40,12 @@ type leftDigest struct {
 	until  time.Duration
 }
 
-func (a *abandoned) add(digest uint64, now, life time.Duration) {
+func (a *abandoned) add(digest uint64, token sentToken, now, life time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for a.order.Len() > 0 && now >= a.order.Front().until {
 		old := a.order.PopFront()
-		a.remove(old.digest, slices.Index(a.ends[old.digest], old.until))
+		a.remove(old.digest, slices.IndexFunc(a.ends[old.digest], func(one leftOne) bool { return one.until == old.until }))
 	}
 	until := now + life
 	a.until.Store(max(a.until.Load(), int64(until)))
@@ -47,9 +54,9 @@ func (a *abandoned) add(digest uint64, now, life time.Duration) {
 		return
 	}
 	if a.ends == nil {
-		a.ends = map[uint64][]time.Duration{}
+		a.ends = map[uint64][]leftOne{}
 	}
-	a.ends[digest] = append(a.ends[digest], until)
+	a.ends[digest] = append(a.ends[digest], leftOne{until, token})
 	a.order.PushBack(leftDigest{digest, until})
 }
 
@@ -73,14 +80,23 @@ func (a *abandoned) remove(digest uint64, at int) {
 
 // find reports whether one with a digest was left just now, and may forget that one.
 func (a *abandoned) find(digest uint64, now time.Duration, forget bool) bool {
+	_, found := a.findToken(digest, now, forget)
+	return found
+}
+
+// findToken is find, and also returns that one's token. Equal writes can stand in for each other, so any one's will do.
+func (a *abandoned) findToken(digest uint64, now time.Duration, forget bool) (token sentToken, found bool) {
 	if int64(now) >= a.until.Load() {
-		return false
+		return token, false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	at := slices.IndexFunc(a.ends[digest], func(until time.Duration) bool { return now < until })
+	at := slices.IndexFunc(a.ends[digest], func(one leftOne) bool { return now < one.until })
+	if at >= 0 {
+		token = a.ends[digest][at].token
+	}
 	if forget {
 		a.remove(digest, at)
 	}
-	return at >= 0 || (a.slots != nil && now < a.slots[digest%mostExact])
+	return token, at >= 0 || (a.slots != nil && now < a.slots[digest%mostExact])
 }

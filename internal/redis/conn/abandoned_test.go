@@ -13,7 +13,7 @@ func TestNoAbandonedWriteIsForgottenEarlyInACrowd(t *testing.T) {
 		digests := make([]uint64, crowd)
 		for i := range digests {
 			digests[i] = random.Uint64()
-			a.add(digests[i], time.Second, patientResendTime)
+			a.add(digests[i], sentToken{}, time.Second, patientResendTime)
 		}
 		forgotten, mistaken := 0, 0
 		for _, digest := range digests {
@@ -27,7 +27,7 @@ func TestNoAbandonedWriteIsForgottenEarlyInACrowd(t *testing.T) {
 		if forgotten > 0 || mistaken > 2*max(crowd-mostExact, 0) {
 			t.Errorf("of %d, %d were forgotten, and %d others were taken for them", crowd, forgotten, mistaken)
 		}
-		a.add(1, time.Minute, resendTime)
+		a.add(1, sentToken{}, time.Minute, resendTime)
 		if len(a.ends) != 1 || a.order.Len() != 1 || a.find(digests[crowd-1], time.Minute, false) {
 			t.Errorf("%d are remembered after their time", len(a.ends))
 		}

@@ -32,7 +32,7 @@ type Host interface {
 	// Traffic and Unread ask the kernel. Unread is the cheaper, and is the field of that name.
 	Traffic() Traffic
 	Unread() int
-	// Sound has the kernel ask the client's for a sign of life every second, which Traffic.Unheard shows. If two go unanswered, it ends the connection.
+	// Sound has the kernel ask the client's for a sign of life every second, which Traffic.Unheard shows. It ends the connection only after two minutes without one.
 	Sound() (stop func())
 	// Addresses returns the client's and the gateway's. Any goroutine may call it.
 	Addresses() (remote, local string)
@@ -141,7 +141,7 @@ func (c *Conn) Flush() State {
 	switch s := &c.session; {
 	case p.retries.awaitsRoom:
 		p.retries.sound()
-	case s.blocking && s.pausedUntil != 0 && in.pending():
+	case s.blocking && ((s.pausedUntil != 0 && in.pending()) || p.retries.stopSounding != nil):
 		p.retries.sound() // for the commands behind it
 	case p.vigil == nil && !s.blocking:
 		p.retries.rest()

@@ -172,8 +172,7 @@ func (c *session) forward(spec *command.Spec, args command.Args) error {
 	var on tags
 	on.add(spec, args)
 	o := op{hash: on.first(), others: on.others, write: spec.Has(command.Write)}
-	c.guardResend(&o, args, args)
-	c.submit(o, c.withTurn(spec, args), nil)
+	c.submitUnlessResent(o, c.withTurn(spec, args), args, nil)
 	return nil
 }
 
@@ -184,6 +183,11 @@ func (c *session) submit(o op, args command.Args, then func()) {
 		o.tokenLife = command.OwnTokenLife(args)
 		args = c.shared.insure(&o, args)
 	}
+	c.enqueueWords(o, args, then)
+}
+
+// enqueueWords is submit for an op that needs no further token.
+func (c *session) enqueueWords(o op, args command.Args, then func()) {
 	args = c.tx.db.In(args)
 	o.proto = c.proto | c.shared.staleFlag(c.staleReads)
 	body := command.AppendHeader(make([]byte, 0, command.HeaderLen+command.EncodedLen(args)), o.proto, command.Prefix)

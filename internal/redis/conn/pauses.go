@@ -2,7 +2,8 @@ package conn
 
 import "time"
 
-// A gateway that stands still sounds no client, and its machine may lose a close. Afterwards a client that waits looks like one that has
+// A gateway that stands still sounds no client, and its machine may lose a close. So may a network that is cut.
+// Afterwards a client that waits looks like one that has
 // gone on elsewhere. Ordinary writes are then refused. Patient writes wait, and their client is sounded, until its kernel would have sent the close again.
 // Since that doubles its waits, it does so within the length of the pause, and once more within three times that.
 
@@ -78,6 +79,9 @@ func (p *pipeline) beginTurn() {
 
 // watchWake returns when a connection needs a turn only so that beginTurn can tell a pause. A lone write in flight needs none, since it has its deadline.
 func (p *pipeline) watchWake() time.Duration {
+	if p.retries.stopSounding != nil && !p.hungUp {
+		return max(p.retries.listenAt, p.now+time.Millisecond)
+	}
 	if p.retries.watching() || (p.haste.writing && p.ops.Len() > 0 && (p.ops.Len() > 1 || len(p.running) == 0)) {
 		return p.now + watchEvery
 	}

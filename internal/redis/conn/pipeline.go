@@ -64,7 +64,9 @@ type op struct {
 	insured, hidesToken bool
 	// datedToken is the number of a dated token that was issued for it, or zero.
 	datedToken uint64
-	// tokenLife is that of its client's own token, if it is a patient write with one, and otherwise zero.
+	// token is that token, if the op carries it.
+	token sentToken
+	// tokenLife is that of a token which is not its own, such as its client's, if it is a patient write with one. Otherwise it is zero.
 	tokenLife time.Duration
 	// recorded means that it is a read which was given a token, and travels as a write.
 	recorded bool
@@ -293,7 +295,7 @@ func (p *pipeline) answer(o *op, reply []byte) {
 	if o.datedToken != 0 {
 		p.shared.tokens.settle(o.datedToken)
 	}
-	if o.identity != 0 && !hasCode(reply, notApplied) {
+	if o.identity != 0 && !o.recorded && !hasCode(reply, notApplied) {
 		p.volley.exposed = true
 	}
 	if o.hidesToken {

@@ -104,7 +104,8 @@ func (b *probe) step(p *pipeline) {
 // hasSign reports whether a close from before the probe would have shown by now. A client's kernel answers replies with
 // a reset if it has closed the connection, and one that leaves replies unread resets it as it closes.
 func (b *probe) hasSign(p *pipeline, t Traffic) bool {
-	if t.Deciphered < b.received && p.roomAhead() {
+	readsOn := !p.in.over && !p.in.closed && p.roomAhead()
+	if t.Deciphered < b.received && readsOn {
 		return false
 	}
 	if b.stage == awaitingInput {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // No client says what its timeout is, so a pipeline may outlast it. Several libraries then close the connection, and send it all again.
@@ -15,7 +17,8 @@ import (
 // It is forgotten once one has had those replies, since a resend may be left in its turn.
 //
 // A patient write can outlast any timeout, alone or among other callers' commands. So if its client leaves while it may have applied,
-// the write itself is remembered too, and the next equal write gets UNKNOWN. If it is sure not to have applied, its resend waits in its place.
+// the write itself is remembered too, with its hidden token. The next equal write first asks the shard about that token. If the token
+// is unused, the question spends it, and the write runs. Otherwise it gets UNKNOWN: it may be another caller's, so the first reply is not its own.
 
 const (
 	// openingBytes of a pipeline come in its first packet.
@@ -67,21 +70,61 @@ func (v *volley) noteOutput(p *pipeline) {
 	}
 }
 
-// guardResend is for the op of a client's command or transaction. It refuses a patient write that repeats one which was left.
-// A resend has the same identity.
-func (c *session) guardResend(o *op, args, identity command.Args) {
+// sentToken is the dated token of a write that has been sent.
+type sentToken struct {
+	number uint64
+	born   cluster.Millis
+	// keptUntil is a time before which no shard forgets it, even if it is settled.
+	keptUntil time.Duration
+}
+
+// submitUnlessResent is submit for the op of a client's command or transaction. A resend has the same identity.
+func (c *session) submitUnlessResent(o op, args, identity command.Args, then func()) {
 	p := c.pipe
-	if !o.write || command.HasToken(args) {
-		return
-	} else if !c.patient {
-		p.volley.exposed = true
+	repeatsHarm := o.write && !command.HasToken(args)
+	if !repeatsHarm || !c.patient {
+		p.volley.exposed = p.volley.exposed || repeatsHarm
+		c.submit(o, args, then)
 		return
 	}
 	o.identity = xxhash.Sum64(command.Append([]byte(c.login.user.Name), c.tx.db.In(identity)...))
-	if c.shared.abandoned.find(o.identity, p.now, false) {
-		o.refusal = errResent
-		c.shared.abandoned.find(o.identity, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
+	if !c.shared.abandoned.find(o.identity, p.now, false) {
+		c.submit(o, args, then)
+		return
 	}
+	first, found := c.shared.abandoned.findToken(o.identity, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
+	switch {
+	case !found: // another resend has just taken its place
+	case p.now < first.keptUntil:
+		c.submitIfUnused(first, o, args, then)
+		return
+	default:
+		o.refusal = errResent
+	}
+	c.submit(o, args, then)
+}
+
+// submitIfUnused has a resend run only if the first write has not applied, and now never will. It asks that by a read
+// with the first write's token. The read gets an error if that write has its record, and otherwise leaves a record of its own.
+func (c *session) submitIfUnused(first sentToken, resend op, args command.Args, then func()) {
+	key := command.TokenKey(args)
+	once := command.HiddenOnce(c.shared.Session, first.number, first.born)
+	unused := false
+	question := op{
+		hash: cluster.Hash(key), write: true, recorded: true, mayWait: true,
+		identity: resend.identity, token: first, // so that it is remembered again, if this client leaves too
+		tokenLife: command.HiddenTokenLife, doubt: &doubt{failure: errResent, until: first.keptUntil},
+		mutes: func(reply []byte) bool {
+			unused = len(reply) > 0 && resp.Kind(reply[0]) == resp.Integer
+			return true
+		},
+	}
+	c.enqueueWords(question, append(once, []byte("exists"), key), func() {
+		if !unused {
+			resend.refusal = errResent
+		}
+		c.submit(resend, args, then)
+	})
 }
 
 // leave is for when the client has closed. One that closes at once has not timed out.
@@ -94,11 +137,11 @@ func (v *volley) leave(p *pipeline) {
 		return
 	}
 	if v.exposed && p.company > 1 && !p.caughtUp() {
-		p.shared.abandoned.add(v.opening, p.now, life)
+		p.shared.abandoned.add(v.opening, sentToken{}, p.now, life)
 	}
 	for o := range p.ops.Iter() {
 		if o.identity != 0 && !o.answered() && (o.batch != nil || o.doubt != nil) {
-			p.shared.abandoned.add(o.identity, p.now, life)
+			p.shared.abandoned.add(o.identity, o.token, p.now, life)
 		}
 	}
 }

@@ -192,3 +192,42 @@ func TestAResendIsKnownThoughAnOrdinaryWriteStoodBeforeThePatientOne(t *testing.
 		w.finish()
 	})
 }
+
+// Sidekiq 8 gives a push 3 s, sends it once more, and drops the job at an error.
+func TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied(t *testing.T) {
+	for _, sent := range [][]string{
+		{"lpush queue:a job"},
+		{"sadd queues a", "lpush queue:a job"},
+		{"multi", "ping", "sadd queues a", "publish news job", "lpush queue:a job", "exec"},
+		{"multi", "publish news job", "lpush queue:a job", "exec"},
+		{"eval return(redis.call('lpush',ARGV[1],'job')) 0 queue:a"},
+	} {
+		ran := 0
+		for seed := range uint64(20) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, seed, Options{})
+				w.losesSteps = true
+				resends := 1 + seed%2
+				w.stall(time.Duration(3*resends+1) * time.Second)
+				for range resends {
+					first := w.dial()
+					first.send(sent...)
+					w.run(3 * time.Second)
+					first.close()
+				}
+				got := w.dial().ask(sent...)
+				if got[0] != '-' {
+					ran++
+				}
+				w.run(10 * time.Second)
+				if jobs := w.dial().ask("llen queue:a"); jobs != "1" {
+					t.Errorf("%q, seed %d: the last resend got %s, and the queue has %s jobs", sent, seed, got, jobs)
+				}
+				w.finish()
+			})
+		}
+		if ran == 0 {
+			t.Errorf("%q never ran", sent)
+		}
+	}
+}

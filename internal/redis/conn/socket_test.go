@@ -68,19 +68,7 @@ func (s *socket) Post(event func()) {
 	s.w.leave(fmt.Sprint("post ", s.conn.pipe.id), func() { s.turn(event) })
 }
 
-func (s *socket) Sound() (stop func()) {
-	var ask func()
-	stopped := false
-	ask = func() {
-		if !stopped && s.Traffic().Unheard >= 3*time.Second {
-			s.close()
-		} else if !stopped {
-			s.w.after(time.Second, ask)
-		}
-	}
-	s.w.after(time.Second, ask)
-	return func() { stopped = true }
-}
+func (s *socket) Sound() (stop func()) { return func() {} }
 
 func (s *socket) Work(job func(Caller)) {
 	go job(func(call router.Call) router.Result {

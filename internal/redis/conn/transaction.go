@@ -131,16 +131,16 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	}
 	args, o := command.Transaction(t.tokens, t.commands), op{hash: t.tags.first(), others: t.tags.others, write: t.write}
 	c.patient, c.takes = c.patient || t.patient, t.takes
-	c.guardResend(&o, args, command.Args{t.tokens, binary.BigEndian.AppendUint64(nil, t.digest)})
+	identity := command.Args{t.tokens, binary.BigEndian.AppendUint64(nil, t.digest)}
 	if t.selects == nil || *t.selects == t.db {
-		c.submit(o, args, nil)
+		c.submitUnlessResent(o, args, identity, nil)
 		return nil, nil
 	}
 	// The database of the next command depends on whether the transaction runs.
 	var reply []byte
 	o.replied = &reply
 	selects := *t.selects
-	c.submit(o, args, func() {
+	c.submitUnlessResent(o, args, identity, func() {
 		switch v, _, _ := resp.Parse(reply); v.Kind {
 		case resp.Array:
 			c.setDB(selects)

@@ -21,7 +21,7 @@ const (
 	doubtfulFor = command.HiddenTokenLife / 2
 	// A try begins only if the client's machine was heard within heardWithin, so none lands long after its connection was lost unseen.
 	heardWithin = 500 * time.Millisecond
-	// A client counts as gone after longestSilence. It may be if the gateway has stood still for that long: see pauses.go.
+	// A close may have been lost if the client has been silent for longestSilence, or the gateway has stood still for that long: see pauses.go.
 	longestSilence, watchEvery = 3 * time.Second, 500 * time.Millisecond
 )
 
@@ -53,6 +53,9 @@ func (s *Shared) insure(o *op, args command.Args) command.Args {
 	}
 	o.insured = true
 	o.hidesToken = addsReply
+	if born != 0 {
+		o.token = sentToken{number, born, s.Mono() + doubtfulFor}
+	}
 	return insured
 }
 
@@ -61,7 +64,9 @@ type retrier struct {
 	*pipeline
 	// stopSounding is from Host.Sound, or nil.
 	stopSounding func()
-	pause        pause
+	// It has sounded the client since soundedSince, and next asks what was heard at listenAt.
+	soundedSince, listenAt time.Duration
+	pause                  pause
 	// awaitsRoom means that a patient command is put off for a shortage of memory.
 	awaitsRoom bool
 }
@@ -138,6 +143,7 @@ func (p *retrier) uninsure(o *op) bool {
 	bare := command.Rewrite(o.body, command.WithoutToken)
 	p.charge(len(bare) - len(o.body))
 	o.body, o.insured, o.hidesToken = bare, false, false
+	o.token = sentToken{}
 	return true
 }
 
@@ -207,11 +213,21 @@ func (p *retrier) detains(o *op) bool {
 // That is for a stopping gateway, since workers outlast a close, unlike an error.
 func (p *retrier) closesFor(o *op) bool { return o.patient && p.shared.failsAt.Load() != 0 }
 
-// sound is for the start of a command's wait. A close can be lost in a cut, and the closed socket answers again before that is resent.
-// So a client that falls silent during the wait counts as gone for good.
+// sound is for each turn of a command's wait. A close can be lost in a cut, and the closed socket answers again
+// before that is resent. So a client's silence is treated as a pause of the gateway: see pauses.go.
 func (p *retrier) sound() {
 	if p.stopSounding == nil {
 		p.stopSounding = p.host.Sound()
+		p.soundedSince, p.listenAt = p.now, p.now+watchEvery
+	}
+	if p.now < p.listenAt {
+		return
+	}
+	p.listenAt = p.now + watchEvery
+	silence := min(p.host.Traffic().Unheard, p.now-p.soundedSince)
+	if silence >= longestSilence-watchEvery {
+		p.noteStale(silence)
+		p.refuseStale()
 	}
 }
 

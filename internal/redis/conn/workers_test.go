@@ -135,6 +135,30 @@ func TestAWorkersWriteIsNotTriedWhileItsClientIsCutOff(t *testing.T) {
 	})
 }
 
+// A close that was lost in the cut comes again within three times its length.
+func TestAWorkerThatWasCutOffGetsItsReplyUnlessItHasClosed(t *testing.T) {
+	const cut = 10 * time.Second
+	for _, closes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			s := w.dial()
+			s.cutOffAt, w.refusals = w.Mono()+time.Second, 1
+			s.send("incr rq:n", "incr plain")
+			w.run(time.Second + cut)
+			s.cutOffAt, w.refusals = 0, 0
+			if closes {
+				w.after(3*cut-time.Second, func() { s.close(); w.look() })
+			}
+			w.run(time.Minute)
+			landed := w.dial().ask("exists rq:n plain")
+			if (closes && landed != "0") || (!closes && (landed != "1" || len(s.replies) != 2 || s.replies[0].Int != 1)) {
+				t.Errorf("it has closed: %t. It got %s, and %s writes landed", closes, s.replies, landed)
+			}
+			w.finish()
+		})
+	}
+}
+
 // Nobody has sounded its client meanwhile, whose close may have been lost.
 func TestAWorkersWriteDoesNotLandJustAfterAPauseOfItsGateway(t *testing.T) {
 	for i, pause := range []time.Duration{4 * time.Second, 4 * time.Second, 20 * time.Second, 20 * time.Second} {

@@ -1,0 +1,17 @@
+# Sidekiq 8 lost a job when its resend got `UNKNOWN`
+
+**Found by** a model, which read Sidekiq 8's timeouts while making its keys patient.
+
+**How it showed.** The scheduler takes a job and pushes it. The push waited through a stall of 5.3 s, so Sidekiq closed at 3 s and sent it again. That got `UNKNOWN` at once, the first never applied, and 3 of 3,000 jobs were gone in three stalls.
+With stalls of 3.4 and 4 s none was lost: the first write's last attempt was still valid when the shard came back.
+
+**Cause.** The guard for resends answered `UNKNOWN` whenever the first write may have applied, and never found out.
+
+**Fix.** The gateway remembers the first write's hidden token. The resend first sends `ONCE token EXISTS key`, and waits for that as a patient command. If the first write has its record, the digests differ, the shard says so, and the resend gets `UNKNOWN`.
+Otherwise the question has spent the token, so the first write can never apply, and the resend runs with a token of its own. [An earlier page](../patience-is-a-setting.md#a-resend-of-a-waiting-write) had thought that shards would need a second kind of repeat for this.
+
+**What is left.** If every resend times out too, the job in hand is lost. On Valkey the push applies when the server wakes, but a pop that timed out does too, and loses its job instead.
+
+**Cost.** One more write for each resend.
+
+**Test.** `TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied` and `sidekiqs_resend_drops_a_job`.
