@@ -24,7 +24,7 @@ An image's misses count as memory, and a run reports only as many as could fit i
 
 **Cost.** A key of 16 KiB counts as 33 rows of work. Its memory already stopped a request sooner than that does.
 
-**Tests.** `TestSortKeepsToItsLimits` allocated 1,198 and 907 MiB without the fix. `TestEveryCommandKeepsToItsLimits` spells every command that has keys from its syntax in the table, so a new command is covered without a line of its own.
+**Tests.** `TestRareCommandsKeepToTheirLimits` allocated 1,198 and 907 MiB without the fix. `TestEveryCommandKeepsToItsLimits` spells every command that has keys from its syntax in the table, so a new command is covered without a line of its own.
 It caps the bytes that a request allocates and reads. With `-meter-seeds 3` it found the third face by itself, and the feed's copies of a key in `HEXPIREAT` and `XDEL`.
 
 Steps that neither allocate nor read, as in the second face, show only in time. `-meter-slow 80ms` logs those, and judges nothing.

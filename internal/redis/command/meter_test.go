@@ -51,7 +51,7 @@ func TestEveryCommandKeepsToItsLimits(t *testing.T) {
 }
 
 // A seed seldom spells these, since each needs several rare choices together.
-func TestSortKeepsToItsLimits(t *testing.T) {
+func TestRareCommandsKeepToTheirLimits(t *testing.T) {
 	h := newHoard(t)
 	wide, tall := hoardKey("list", "wide"), hoardKey("list", "tall")
 	for _, words := range [][]string{
@@ -60,6 +60,7 @@ func TestSortKeepsToItsLimits(t *testing.T) {
 	} {
 		h.drive(t, words, false, alone, acrossShards)
 	}
+	h.drive(t, repeat("rpush "+hoardKey("list", "long"), "1", 60_000, 0, 0), true, alone, acrossShards)
 	// Each element names a hash here, in which a long field is then looked up.
 	h.do(repeat("rpush {t}names", "wide", 20_000, 0, 0)...)
 	h.expect("-ERR the request exceeds the limit", "sort_ro", "{t}names", "by", padded("{t}hash:*->", largeValueBytes))
@@ -185,6 +186,10 @@ func (h *hoard) meter(t *testing.T, way string, words []string, body []byte, lan
 	call, _ := callOn(h, lane)
 	call.Now, call.Stamp, call.Format = h.now, 1<<40, h.Format
 	call.Feeding, call.Clock = feeding, new(eval.Clock)
+	if feeding { // keyspace events, too, repeat a key
+		kinds, _ := command.ParseEventKinds([]byte("KEA"))
+		call.Notify = uint16(kinds)
+	}
 	h.read = 0
 	before, began := allocated(), time.Now()
 	reply := command.NewEvaluator(script.New).Evaluate(call, body)

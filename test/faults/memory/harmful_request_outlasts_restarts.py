@@ -11,10 +11,11 @@ SCRIPT = f"for i=1,12e6 do end local t={{}} for i=1,{PIECES} do t[i]=string.rep(
 SPARE_KB = 30 * 1024
 
 
-def one_round(restart_after):
+def one_round(restart_after, shards):
     fleet, client = small_cluster(4)
     with fleet:
         others, kills, done = save(client, {f"other{i}": b"x" for i in range(40)}), [], threading.Event()
+        keys = fleet.key_of_each_shard(4)[:shards]
         time.sleep(4)
 
         def enforce(name):
@@ -31,15 +32,15 @@ def one_round(restart_after):
         sender("CLIENT", "SETNAME", "patient")
         for enforcer in enforcers:
             enforcer.start()
-        reply = sender("EVAL", SCRIPT, 1, "counter")
+        reply = sender("EVAL", SCRIPT, shards, *keys)
         time.sleep(4)
         done.set()
         for enforcer in enforcers:
             enforcer.join()
         answered = reply == 1 or "lost two nodes" in str(reply)
-        finding = f"with restarts after {restart_after} s it ended {len(kills)} nodes, and got {reply!r:.70}"
+        finding = f"on {shards} shards, with restarts after {restart_after} s it ended {len(kills)} nodes, and got {reply!r:.70}"
         expect(len(kills) <= 2 and answered and not unread(client, others), finding)
         return finding
 
 
-check(lambda: "; ".join(one_round(after) for after in (0, 1, 5)), private=True)
+check(lambda: "; ".join(one_round(after, shards) for shards in (1, 3) for after in (0, 1, 5)), private=True)
