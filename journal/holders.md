@@ -30,6 +30,7 @@ The judging leader had heard the new process before the gateway did, and took it
 
 - Two leaders that die in turn of other causes, each with the request unanswered, cannot be told from its victims. Even a patient command then fails.
 - A node that was not taken for the leader is forgiven once it restarts, since it most likely only kept the request waiting. Otherwise killing three nodes in turn would fail every waiting command. One that wins an election unseen and dies at once is so not counted.
-- The count is for one shard. A transaction runs its commands at several, and a train that is called off for being slow starts its members afresh.
+- The count is for one shard. A transaction whose commands lack rows runs them at several.
+- A train that is called off for being slow starts its members afresh, so that a stalled shard holds nobody up. Only those with a script, a token or a command on a whole collection wait for its calls, and take their holders along.
 - A client that sends the command again makes a new request.
 - A quorum read runs on up to five voters, but only within the light lane's limits.

@@ -22,4 +22,4 @@
 
 **What is left.** See the design's last section.
 
-**Tests.** `TestASlowHarmfulRequestCostsTwoNodes`, with three planted bugs; `TestARequestIsNotBlamedForPauses`; `TestEachTryBringsTheHoldersOfTheLast`; and the three scripts.
+**Tests.** `TestASlowHarmfulRequestCostsTwoNodes`, with three planted bugs; `TestARequestIsNotBlamedForPauses`; `TestEachTryBringsTheHoldersOfTheLast`; `TestAScriptOfASlowTrainGoesOnOnlyWithItsHolders`; and the three scripts.

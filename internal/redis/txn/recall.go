@@ -38,6 +38,8 @@ type retreat struct {
 	stalled bool
 	recalls int
 	failed  failures
+	// detained are the members of a carrier that still wait for those calls.
+	detained []*job
 }
 
 // end gives up an attempt that has sent no try.
@@ -202,7 +204,10 @@ func (a *attempt) checkPace() {
 	}
 	a.noteJam()
 	if a.isCarrier() {
-		a.callOff(func() { a.stream.finish(a.run) })
+		a.callOff(func() {
+			a.detainRisky()
+			a.stream.finish(a.run)
+		})
 		return
 	}
 	a.stalled = true
