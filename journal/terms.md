@@ -29,7 +29,7 @@ The turn of waiters, `TIME` across cells, the order of two connections' messages
 
 | Row | Test | What it showed |
 |---|---|---|
-| The only new copy crashes late | `TestTermARestartBeginsTheOnlyNewCopyAgain` | No machine that stays has a copy. The test now checks that |
+| The only new copy crashes late | `TestTheOnlyNewCopyGoesOnAfterARestart` | It was no term. The fetch now [goes on](resuming-a-fetch.md) |
 | One bad block in four replicas | `TestTermAHoleInFourReplicasLosesWhatTheFifthMissed` | The fifth never had those writes, and the log is gone |
 | Disks drop synced data | `disks_drop_synced_data` | No disk has the write |
 | A write behind a failed one | `behind_failed_write_as_on_valkey` | Both run it |

@@ -17,7 +17,7 @@ Going back from the first of parking's two steps was built ([the patch](parked-t
 The four do elect a leader once. Its first entry commits the joint configuration, and it then steps down for want of the one.
 In the patch it proposes the old voters again, and they alone commit that. The log is safe: this leader lacks the second step, so that has not committed, and every rival still needs a majority of the old voters.
 
-The open test then passes, as do the simulation's package and 300 seeds from 7320000, all run together with [the patch for fetches](one-pool-fetches-one-copy.patch). No planted bug was run.
+The open test then passes, as do the simulation's package and 300 seeds from 7320000, all run together with the first patch for [resuming a fetch](../resuming-a-fetch.md). No planted bug was run.
 On one seed, with a network delay of 1 ms, the leader was cut off at 17 moments after its proposal had reached the four:
 
 | Cut off after | The four | The one |

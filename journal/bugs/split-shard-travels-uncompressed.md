@@ -8,7 +8,7 @@
 
 **Fix.** Two changes, each of which saves that shard.
 
-- The rows of a snapshot travel as one Zstandard stream (`table/packer.go`). That also covers rows that no checkpoint has stored, and the patches of a mend.
+- The sender makes compressed tables of a snapshot's rows (`table/stream.go`). At first they were one Zstandard stream, until [resuming a fetch](../resuming-a-fetch.md) needed tables. That also covers rows that no checkpoint has stored, and the patches of a mend.
   The receiver asks for it as snapshot format 4. Release 0.10 answers in its own format 3, so no cluster format is needed.
 - A half that has over 4 MiB of rows is merged once, however little garbage it has. From then on it moves as its tables, at the speed of the link.
 
@@ -20,7 +20,7 @@
 **The same mistake elsewhere.** A store began each start without compression, until its node's first step. A merge in that time wrote a shard uncompressed. It now goes by the tables in its manifest.
 The [count of a shard with garbage](full-fleet-stays-full.md) was wrong in both directions.
 
-**Cost.** One more rewrite of the larger half after an uneven split. Rows are compressed once more on their way, which was not timed.
+**Cost.** One more rewrite of the larger half after an uneven split. The sender now compresses those rows in the receiver's place, which was not timed.
 
 **What is left.** Tables travel with their garbage, which is up to a quarter more than is counted while merges keep up. A sender of release 0.10 still sends rows as they are. The log is not compressed.
 

@@ -12,6 +12,8 @@ func TestCopyMutants(t *testing.T) {
 			edit{"core/replica/seal.go", "return a.Nonce != 0 && sealOf(a.Nonce) != seal", "return false"}},
 		"copies and reverted disks are tolerated apart": {simulated("TestCopiesAndRevertedDisksTogetherRollNothingBack", "a copy has elected a leader"),
 			edit{"base/cluster/tally.go", "copies > 0 {", "copies > all {"}},
+		"an interrupted fetch takes any source": {simulated("TestTheOnlyNewCopyGoesOnAfterARestart", "the shard is lost"),
+			edit{"core/node/resume.go", "if bytes == 0 || !f.resumable() {", "if bytes >= 0 || !f.resumable() {"}},
 		"half of the voters may be copies": {catcher{"base/cluster", "^TestCopiesAndTheirOriginalsNeverBothCarry$", "both carry"},
 			edit{"base/cluster/tally.go", "t.Admitted | t.Doubtful&^t.Copies", "t.Admitted | t.Doubtful"}},
 		"each voter judges its own disk": {simulated("TestADiskThatACopyHasReplacedIsNoOriginal", "a copy has elected"),

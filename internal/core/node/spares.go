@@ -34,7 +34,9 @@ func (q *fetches) queued() (needed, spare int64) {
 // hasRoomFor gives the room of spare copies to any other. A salvaged copy that is not the last leaves room for rescues too.
 func (q *fetches) hasRoomFor(order *wire.Fetch) bool {
 	bytes, spare := q.queued()
-	if bytes += order.Bytes; rescue.OrdersSpare(order) {
+	_, kept := q.partlyFetched(order.Shard)
+	bytes += max(order.Bytes-kept, 0)
+	if rescue.OrdersSpare(order) {
 		bytes += spare
 	} else {
 		bytes -= q.space.spares

@@ -49,7 +49,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 	go func() {
 		defer s.running.Done()
 		defer cancel()
-		staged := s.options.Stage()
+		staged := s.options.Stage(&request)
 		state, err := t.receive(ctx, source, request, staged)
 		result := node.Fetched{State: state, Rows: staged}
 		if err != nil {

@@ -49,7 +49,7 @@ func BenchmarkShaped(b *testing.B) {
 			var copied atomic.Int64
 			var senders []string
 			o := options(int64(c.told) * 125_000)
-			o.Stage = func() Staged { return counting{&sink{}, &copied} }
+			o.Stage = func(*wire.SnapshotRequest) Staged { return counting{&sink{}, &copied} }
 			o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 				return (&net.Dialer{}).DialContext(ctx, "tcp", addr)
 			}
@@ -92,7 +92,7 @@ func (c counting) Write(b []byte) (int, error) {
 func refetch(s *Service, addr string, count int) {
 	for s.ctx.Err() == nil {
 		request := wire.SnapshotRequest{Shard: cluster.ShardID(count), Class: wire.Repair}
-		_, _ = s.Receive(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage())
+		_, _ = s.Receive(s.ctx, cluster.Machine{Addr: addr}, request, s.options.Stage(&request))
 	}
 }
 

@@ -57,8 +57,8 @@ type Options struct {
 	Dial           func(ctx context.Context, addr string) (net.Conn, error)
 	// Post runs a function on the node's thread.
 	Post func(func())
-	// Stage makes a place for a snapshot that is arriving.
-	Stage func() Staged
+	// Stage makes a place for a snapshot that is arriving. It may block, and adds to the request what that place has already.
+	Stage func(*wire.SnapshotRequest) Staged
 	// Open returns a shard for a snapshot that is leaving. It may block.
 	Open func(wire.SnapshotRequest) (Source, error)
 }

@@ -76,7 +76,7 @@ func options(linkRate int64) Options {
 	return Options{
 		LinkRate: linkRate, Received: none, Sent: none,
 		Post:  func(f func()) { f() },
-		Stage: func() Staged { return &sink{} },
+		Stage: func(*wire.SnapshotRequest) Staged { return &sink{} },
 		Open:  func(r wire.SnapshotRequest) (Source, error) { return source{count: int(r.Shard)}, nil },
 	}
 }

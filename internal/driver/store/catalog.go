@@ -242,6 +242,10 @@ func (s *Store) deleteStrays(wanted map[fileID]*file) error {
 	if err != nil {
 		return err
 	}
+	err = s.openPartials(names, wanted)
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
 		id, ok := numbered[fileID](name, fileName)
 		if !ok {

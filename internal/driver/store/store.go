@@ -73,6 +73,10 @@ type Store struct {
 	openFiles sync.Map
 	lastFile  atomic.Uint64
 
+	// These are for fetches that are interrupted: the ends that this store sends, and that it receives.
+	unfinished unfinished
+	partials   partials
+
 	jobs       queue[*job]
 	backlog    backlog
 	chores     queue[func()]
@@ -129,6 +133,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.patient = &patientFS{FS: d.fs, stopped: s.stopped, log: options.Log, onFull: s.reserve.onFull}
 	s.fs, s.reserve.fs, s.reserve.path = s.patient, d.fs, d.data(reserveName)
 	s.jobs.wake, s.chores.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.partials.byShard = map[cluster.ShardID]*partial{}
 	s.reserve.blocked = make(chan struct{}, 1)
 	contents, err := s.open()
 	if err != nil {
@@ -153,6 +158,7 @@ func (d *Dir) Open(options Options) (*Store, disk.Contents, error) {
 	s.workers.Go(func() {
 		for pause(s.stopped, time.Second) {
 			s.countResources()
+			s.expireResumable(time.Now())
 			// A commit may be waiting for space, and the figure for that must go on.
 			if s.measureFree(); s.catalog.mu.TryLock() {
 				s.chooseFilters()
@@ -224,6 +230,7 @@ func (s *Store) Close() {
 		s.log.close()
 	}
 	s.catalog.manifest.close()
+	s.unfinished.forget(func(*sending) bool { return true })
 	s.doChores()
 	for f := range s.openFiles.Range {
 		_ = f.(*file).handle.Close() // all that counts was synced

@@ -16,10 +16,10 @@ const (
 	SharedPrefixes Format = 2
 	// Compressed may compress a block of rows, and gives a large filter a block of its own.
 	Compressed Format = 3
-	// PackedRows has the tables of Compressed. In a snapshot, the rows that follow the tables are one Zstandard stream.
-	PackedRows Format = 4
+	// AllTables has the tables of Compressed. A snapshot in it is only tables, and can be resumed.
+	AllTables Format = 4
 	// Newest is the latest format of this build.
-	Newest = PackedRows
+	Newest = AllTables
 )
 
 // A row starts with varints: the count of bytes that its key shares with the previous one (not

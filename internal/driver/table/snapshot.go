@@ -2,6 +2,7 @@ package table
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -12,8 +13,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
-// Snapshot is a shard as of one log index, on its way between machines. It is sent as
-// a header, the tables as they are, and then the rows that no checkpoint has stored yet.
+// Snapshot is a shard as of one log index, on its way between machines. Below the format AllTables (stream.go),
+// it is sent as a header, the tables as they are, and then the rows that no checkpoint has stored yet.
 type Snapshot struct {
 	State []byte
 	// RowBytes sums the keys and values that a reader would find.
@@ -26,6 +27,11 @@ type Snapshot struct {
 	// Partly lets the sender leave out the parts of Only that it cannot read. They arrive as Lacks.
 	Partly bool
 	Lacks  []rows.Span
+
+	// Skip, unless it is zero, is the start of the body that the receiver has already. It must pass Continues.
+	Skip Prefix
+	// Earlier, unless it is nil, is a snapshot of the same shard whose body this one's begins with.
+	Earlier *Snapshot
 }
 
 // maxHeaderBytes has room for a state with many remembered replies.
@@ -43,6 +49,8 @@ type header struct {
 	Newer []int `cbor:"5,keyasint"`
 	// Lacks goes only to a receiver that has asked for it.
 	Lacks []rows.Span `cbor:"6,keyasint,omitempty"`
+	// Skipped counts the bytes that are left out at the start of the body, since the receiver has them.
+	Skipped int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Send writes the snapshot, or less of it after an error, for a receiver that takes formats up
@@ -50,9 +58,6 @@ type header struct {
 // Those must first be counted, and meanwhile it makes empty writes, as a sign of life.
 func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	h := header{Format: min(max(newest, WholeKeys), Newest), State: s.State, RowBytes: s.RowBytes}
-	for _, layer := range s.Newer {
-		h.Newer = append(h.Newer, layer.Len())
-	}
 	if s.Partly && len(s.Only) > 0 {
 		h.Lacks = s.Tables.Holes(s.Only, func(int) bool {
 			_, writeErr = w.Write(nil)
@@ -61,6 +66,12 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 		if writeErr != nil {
 			return writeErr, nil
 		}
+	}
+	if h.Format >= AllTables {
+		return s.sendTables(w, &h)
+	}
+	for _, layer := range s.Newer {
+		h.Newer = append(h.Newer, layer.Len())
 	}
 	_, sound := rows.Part(s.Only, h.Lacks)
 	asTheyAre, asRows := s.Tables, Stack(nil)
@@ -90,42 +101,17 @@ func (s *Snapshot) Send(w io.Writer, newest Format) (writeErr, readErr error) {
 	for i := 0; i < len(asTheyAre) && writeErr == nil && readErr == nil; i++ {
 		writeErr, readErr = asTheyAre[i].send(w)
 	}
-	if writeErr != nil || readErr != nil {
-		return writeErr, readErr
-	}
-	if !h.packsRows() {
-		return sendRows(w, h.Format, s.Newer, stored)
-	}
-	packer := newPacker(w)
-	defer packer.release()
-	writeErr, readErr = sendRows(packer, h.Format, s.Newer, stored)
-	if writeErr != nil || readErr != nil {
-		return writeErr, readErr
-	}
-	return packer.Close(), nil
-}
-
-// packsRows reports whether a Zstandard stream follows the tables.
-func (h *header) packsRows() bool {
-	return h.Format >= PackedRows && slices.ContainsFunc(h.Newer, func(count int) bool { return count > 0 })
-}
-
-// rowSource visits rows in order, as Stack.All does.
-type rowSource func(visit func(key, value []byte) error) (visitErr, readErr error)
-
-// sendRows writes the layers that no table has yet, and then the stored rows that do not travel as tables.
-func sendRows(w io.Writer, format Format, newer []*rows.Layer, stored rowSource) (writeErr, readErr error) {
-	for _, layer := range newer {
-		send := rowSender(w, format)
-		layer.All(func(c rows.Change) bool {
+	for i := 0; i < len(s.Newer) && writeErr == nil && readErr == nil; i++ {
+		send := rowSender(w, h.Format)
+		s.Newer[i].All(func(c rows.Change) bool {
 			writeErr = send(c.Key, c.Value)
 			return writeErr == nil
 		})
-		if writeErr != nil {
-			return writeErr, nil
-		}
 	}
-	return stored(rowSender(w, format))
+	if writeErr != nil || readErr != nil {
+		return writeErr, readErr
+	}
+	return stored(rowSender(w, h.Format))
 }
 
 // rowSender returns a function that sends the next row of one layer.
@@ -143,12 +129,21 @@ func rowSender(w io.Writer, format Format) func(key, value []byte) error {
 
 // Receive writes the tables of a snapshot that is the whole of a stream. It refuses a format later than the writer's.
 func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
+	return w.Resume(stream, func(int64) io.Reader { return bytes.NewReader(nil) })
+}
+
+// Resume is Receive for a receiver that has offered a Prefix. Kept returns its first bytes, as many as the sender has left out.
+func (w *Writer) Resume(stream io.Reader, kept func(skipped int64) io.Reader) (*Snapshot, error) {
 	r := receivers.Get().(*bufio.Reader)
 	defer receivers.Put(r)
 	r.Reset(stream)
 	h, err := readHeader(r, w.format)
 	if err != nil {
 		return nil, err
+	}
+	start := kept(h.Skipped)
+	if h.Skipped > 0 {
+		r = bufio.NewReaderSize(io.MultiReader(start, r), readAhead)
 	}
 	var stored, newer Stack
 	for _, layout := range h.Tables {
@@ -158,13 +153,13 @@ func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
 		}
 		stored = append(stored, t)
 	}
-	if h.packsRows() {
-		unpacker, err := newUnpacker(r)
+	if h.Format >= AllTables {
+		newer, err = w.receiveMade(r)
 		if err != nil {
 			return nil, err
 		}
-		defer unpacker.release()
-		r = unpacker.rows
+		slices.Reverse(newer)
+		slices.Reverse(stored)
 	}
 	for _, count := range h.Newer {
 		if err := w.receiveRows(h.Format, count, r); err != nil {

@@ -264,10 +264,16 @@ func TestASecondCopyOutlivesAFirstThatDiesLate(t *testing.T) {
 	}
 }
 
-func TestTermARestartBeginsTheOnlyNewCopyAgain(t *testing.T) {
+func TestTheOnlyNewCopyGoesOnAfterARestart(t *testing.T) {
 	t.Parallel()
-	if !losesItsFirstCopyLate(t, func(w *world, m *machine) { (&stage{world: w}).restartNow(m) }, "one") {
-		t.Error("the shard lives, though its only new copy had too little time to begin again")
+	for _, down := range []time.Duration{0, time.Second, 3 * time.Second, 6 * time.Second, 8 * time.Second} {
+		restart := func(w *world, m *machine) {
+			w.crash(m)
+			w.after(down, func() { w.boot(m) })
+		}
+		if losesItsFirstCopyLate(t, restart, "one") {
+			t.Errorf("the shard is lost with its only new copy, whose machine was down for %v", down)
+		}
 	}
 }
 
