@@ -61,8 +61,10 @@ func (f *fleet) conditionOf(m *machine) condition {
 // review applies the passing of time to machines and pools. It calls changed for each machine whose condition is new.
 func (f *fleet) review(changed func(*machine)) {
 	for _, m := range slices.Concat(f.machines, f.guests) {
-		if cond := f.conditionOf(m); cond != m.cond {
-			m.cond = cond
+		cond := f.conditionOf(m)
+		rebooting := cond >= missing && m.silent() && f.awaitsRestart(m) && f.now-m.absentSince() < restartTime
+		if cond != m.cond || rebooting != m.rebooting {
+			m.cond, m.rebooting = cond, rebooting
 			changed(m)
 		}
 		f.noteLoss(m)

@@ -49,3 +49,38 @@ func TestAMachineThatRebootsReturnsByTheLog(t *testing.T) {
 		})
 	}
 }
+
+// With five pools there is no standby to take a stopped voter's place.
+func TestAVoterWithoutAStandbyKeepsItsPlaceThroughAReboot(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		away     time.Duration
+		another  bool
+		replaced bool
+	}{
+		"it returns":             {away: 90 * time.Second},
+		"it stays away":          {away: 130 * time.Second, replaced: true},
+		"another voter dies too": {away: 20 * time.Second, another: true, replaced: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, 1, 10, 1, 1, func(w *world) {
+				w.setup.profile, w.setup.onDemand, w.setup.pools, w.setup.copyTime = scripted, 0, 5, 100*time.Millisecond
+				w.foundAndSettle()
+				w.pass(10 * time.Second)
+				voters := w.voters(0)
+				w.signal(voters[0], true)
+				w.pass(10 * time.Second)
+				if c.another {
+					w.destroy(voters[1])
+				}
+				w.pass(c.away - 10*time.Second)
+				if replaced := w.ledger(0).newest().On(voters[0].id) == nil; replaced != c.replaced {
+					t.Errorf("after %v, that it is replaced is %t", c.away, replaced)
+				}
+				w.boot(voters[0])
+				w.awaitHealth("after its return", healTime)
+			})
+		})
+	}
+}
