@@ -227,6 +227,9 @@ func TestAShardStaysParkedUntilALateCloudTakesItsMachines(t *testing.T) {
 	})
 }
 
+// farPool is in a zone of its own, so that all sources are as near to it.
+const farPool = "far"
+
 // losesItsFirstCopyLate takes all machines but a new one in each of some pools. A copy needs over half of the notice, and the first is struck just before it would end.
 func losesItsFirstCopyLate(t *testing.T, strike func(*world, *machine), pools ...cluster.PoolID) (lost bool) {
 	inFleet(t, 1, 5, 1, 1, func(w *world) {
@@ -238,6 +241,9 @@ func losesItsFirstCopyLate(t *testing.T, strike func(*world, *machine), pools ..
 		for _, pool := range pools {
 			facts := spotMachine(0)
 			facts.Pool = pool
+			if pool == farPool {
+				facts.Zone = "far"
+			}
 			w.addMachine(facts)
 		}
 		w.pass(3 * time.Second)
@@ -271,7 +277,7 @@ func TestTheOnlyNewCopyGoesOnAfterARestart(t *testing.T) {
 			w.crash(m)
 			w.after(down, func() { w.boot(m) })
 		}
-		if losesItsFirstCopyLate(t, restart, "one") {
+		if losesItsFirstCopyLate(t, restart, farPool) {
 			t.Errorf("the shard is lost with its only new copy, whose machine was down for %v", down)
 		}
 	}
