@@ -26,6 +26,7 @@ An image's misses count as memory, and a run reports only as many as could fit i
 
 **Tests.** `TestRareCommandsKeepToTheirLimits` allocated 1,198 and 907 MiB without the fix. `TestEveryCommandKeepsToItsLimits` spells every command that has keys from its syntax in the table, so a new command is covered without a line of its own.
 It caps the bytes that a request allocates and reads. With `-meter-seeds 3` it found the third face by itself, and the feed's copies of a key in `HEXPIREAT` and `XDEL`.
+With 30 seeds it found one more. `XCLAIM` of one id, many times, built and compared a consumer's name of 16 KiB for each, uncounted: 71 MiB in a light lane. A stream's names and values now count where they are looked up or put.
 
 Steps that neither allocate nor read, as in the second face, show only in time. `-meter-slow 80ms` logs those, and judges nothing.
 A loop of 100,000 calls in a script was played once for every command, with three seeds. None took over 2.5 s, or allocated over 1.1 GB in all, and that as garbage: a script that catches a limit's error goes on until its own limit on steps.

@@ -109,6 +109,7 @@ func (s section) place(item []byte) (order int, name, value []byte) {
 
 // find returns a name's rank in the whole order, or the one that it would have.
 func (s section) find(name []byte) (rank int, value []byte, found bool) {
+	s.c.CountBytes(len(name))
 	rank, last := s.c.Seek(func(item []byte) bool {
 		order, other, _ := s.place(item)
 		return order < 0 || (order == 0 && bytes.Compare(other, name) <= 0)
@@ -158,6 +159,7 @@ func (s section) item(name, value []byte) []byte {
 
 // put gives a name a value, and reports whether it is new.
 func (s section) put(name, value []byte) (added bool) {
+	s.c.CountBytes(len(value))
 	rank, old, found := s.find(name)
 	if !found {
 		s.c.Insert(rank, s.item(name, value))

@@ -168,6 +168,9 @@ func (c *Collection) Ordered() int {
 	return c.top.count()
 }
 
+// CountBytes counts some bytes that its caller has built or compared as the request's work. That is for items, whose form only the caller knows.
+func (c *Collection) CountBytes(bytes int) { c.x.Work += bytes / WorkBytes }
+
 // Rank counts the items that come before a point. Before must hold for the first
 // items, and for no others.
 func (c *Collection) Rank(before func(item []byte) bool) int {
