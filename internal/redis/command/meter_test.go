@@ -61,7 +61,7 @@ func TestRareCommandsKeepToTheirLimits(t *testing.T) {
 		h.drive(t, words, false, alone, acrossShards)
 	}
 	h.drive(t, repeat("rpush "+hoardKey("list", "long"), "1", 60_000, 0, 0), true, alone, acrossShards)
-	h.drive(t, repeat("xclaim "+hoardKey("stream", "small")+" g "+hoardMember("tall", 1)+" 0", "0-1", 20_000, 0, 0), false)
+	h.drive(t, slices.Concat([]string{"xclaim", hoardKey("stream", "small"), hoardMember("tall", 0), hoardMember("tall", 1), "0"}, slices.Repeat([]string{"0-1"}, 20_000), []string{"justid"}), false)
 	// Each element names a hash here, in which a long field is then looked up.
 	h.do(repeat("rpush {t}names", "wide", 20_000, 0, 0)...)
 	h.expect("-ERR the request exceeds the limit", "sort_ro", "{t}names", "by", padded("{t}hash:*->", largeValueBytes))
