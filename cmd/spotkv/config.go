@@ -39,7 +39,7 @@ func withSettings() kong.Option {
 		}
 		schema := settings.Schema{
 			Sections:  map[string][]*kong.Flag{},
-			Common:    []string{"seed", "secret-file", "log-level", "log-format", "http-password-file", "target-fill", "target-ops"},
+			Common:    []string{"seed", "secret-file", "log-level", "log-format", "http-password-file", "allow-plaintext", "target-fill", "target-ops"},
 			Variables: []string{configVariable, passwordVariable, httpPasswordVariable},
 		}
 		for _, command := range cli.Model.Children {

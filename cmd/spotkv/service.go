@@ -31,6 +31,7 @@ type watchedFlags struct {
 	HTTPPasswordFile string     `name:"http-password-file" placeholder:"FILE" help:"Their password, unless there is one in SPOTKV_HTTP_PASSWORD. Needed off loopback."`
 	HTTPTLSCert      string     `name:"http-tls-cert" and:"http-tls" placeholder:"FILE" help:"A PEM certificate chain, to serve them over TLS."`
 	HTTPTLSKey       string     `name:"http-tls-key" and:"http-tls" placeholder:"FILE" help:"That certificate's PEM key."`
+	AllowPlaintext   bool       `help:"Let ports off loopback take passwords without TLS."`
 }
 
 // serviceFlags are the flags that a node and a gateway have in common.
@@ -117,6 +118,7 @@ func (f *watchedFlags) serve(p monitor.Process, options monitor.Options) (_ io.C
 		return nil, err
 	}
 	options.Passwords, options.TLS = guard.passwords, guard.tls
+	options.AllowPlaintext = f.AllowPlaintext
 	listener, err := listen(f.HTTP, f.HTTPFD)
 	if err != nil {
 		return nil, fmt.Errorf("open the --http port: %w", err)

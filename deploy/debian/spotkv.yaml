@@ -4,6 +4,8 @@
 # The user spotkv must be able to read the files named here.
 #secret-file: /etc/spotkv/cluster.secret
 #http-password-file: /etc/spotkv/http.password
+# Off loopback, each port needs a certificate, unless passwords may cross the network in the clear.
+#allow-plaintext: true
 #seed: [10.0.0.1:7000, 10.0.0.2:7000]
 log-format: json
 

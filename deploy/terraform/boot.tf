@@ -1,5 +1,5 @@
 locals {
-  http_tls   = var.tls ? { http-tls-cert = "/etc/spotkv/http.crt", http-tls-key = "/etc/spotkv/http.key" } : {}
+  http_tls   = var.tls ? { http-tls-cert = "/etc/spotkv/http.crt", http-tls-key = "/etc/spotkv/http.key" } : { allow-plaintext = "true" }
   client_tls = var.tls ? { tls-cert = "/etc/spotkv/tls.crt", tls-key = "/etc/spotkv/tls.key" } : {}
   node_settings = {
     for flag, value in merge({ memory-mb = "3072", link-mbit = "750" }, var.node_settings) : flag => value if value != null

@@ -35,6 +35,8 @@ env:
 {{- if .root.Values.httpTLSSecret }}
 - --http-tls-cert=/etc/http-tls/tls.crt
 - --http-tls-key=/etc/http-tls/tls.key
+{{- else }}
+- --allow-plaintext
 {{- end }}
 - --log-format=json
 {{- with .own.memoryMB }}

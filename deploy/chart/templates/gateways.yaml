@@ -35,6 +35,8 @@ spec:
             {{- if $tls }}
             - --tls-cert=/etc/tls/tls.crt
             - --tls-key=/etc/tls/tls.key
+            {{- else if .Values.httpTLSSecret }}
+            - --allow-plaintext
             {{- end }}
             {{- include "spotkv.serviceArgs" $it | nindent 12 }}
           ports:

@@ -95,6 +95,10 @@ run "plaintext" {
     condition     = !strcontains(base64decode(aws_launch_template.gateway.user_data), ".crt") && aws_lb_target_group.gateways.health_check[0].protocol == "HTTP"
     error_message = "Without TLS, no certificate is needed."
   }
+  assert {
+    condition     = alltrue([for role in ["node", "gateway"] : local.settings[role][role]["allow-plaintext"] == "true"])
+    error_message = "Without TLS, the programs must be told that plaintext is wanted."
+  }
 }
 
 run "one_more_setting" {

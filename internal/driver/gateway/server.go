@@ -56,6 +56,8 @@ type Options struct {
 	Users *credentials.Users
 	// TLS, if set, encrypts clients' connections.
 	TLS *tls.Config
+	// AllowPlaintext lets TLS be nil off loopback.
+	AllowPlaintext bool
 	// AllowFlush turns on FLUSHALL, FLUSHDB and KEYS.
 	AllowFlush bool
 	// Unordered lets a connection's commands on different hash tags take effect in any order.
@@ -94,6 +96,9 @@ func (o *Options) Check(addr net.Addr) error {
 	if tcp, ok := addr.(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 		if err := o.users().Expose(); err != nil {
 			return fmt.Errorf("%s is not a loopback address, so %w", addr, err)
+		}
+		if o.TLS == nil && !o.AllowPlaintext {
+			return fmt.Errorf("%s is not a loopback address, so passwords would cross the network in the clear: give --tls-cert and --tls-key, or --allow-plaintext", addr)
 		}
 	}
 	if o.Successor != "" {

@@ -32,11 +32,23 @@ func TestNothingWorksBeforeThePassword(t *testing.T) {
 	}
 }
 
-func TestAPasswordIsRequiredOffLoopback(t *testing.T) {
+func TestAPasswordAndTLSAreRequiredOffLoopback(t *testing.T) {
 	everywhere, loopback := &net.TCPAddr{IP: net.IPv4zero}, &net.TCPAddr{IP: net.IPv6loopback}
-	if (&Options{}).Check(everywhere) == nil || (&Options{}).Check(loopback) != nil || (&Options{Users: credentials.UsersOf(credentials.Fixed("None"))}).Check(everywhere) == nil ||
-		(&Options{Users: credentials.UsersOf(credentials.Fixed("p"))}).Check(loopback) != nil || (&Options{Users: credentials.UsersOf(credentials.Fixed("open-sesame-now"))}).Check(everywhere) != nil {
-		t.Error("wrong verdict")
+	with := func(password string) *credentials.Users { return credentials.UsersOf(credentials.Fixed(password)) }
+	for i, c := range []struct {
+		options Options
+		suffice bool
+	}{
+		{Options{AllowPlaintext: true}, false},
+		{Options{AllowPlaintext: true, Users: with("None")}, false},
+		{Options{AllowPlaintext: true, Users: with("p")}, false},
+		{Options{Users: with("open-sesame-now")}, false},
+		{Options{AllowPlaintext: true, Users: with("open-sesame-now")}, true},
+		{Options{TLS: &tls.Config{}, Users: with("open-sesame-now")}, true},
+	} {
+		if c.options.Check(loopback) != nil || (c.options.Check(everywhere) == nil) != c.suffice {
+			t.Errorf("case %d got the wrong verdict", i)
+		}
 	}
 }
 

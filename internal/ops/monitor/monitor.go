@@ -46,8 +46,10 @@ type Options struct {
 	// Passwords guard all but health and readiness. It may be nil only on loopback.
 	Passwords *credentials.Passwords
 	TLS       *tls.Config
-	Sizing    admin.Sizing
-	Log       *slog.Logger
+	// AllowPlaintext lets TLS be nil off loopback.
+	AllowPlaintext bool
+	Sizing         admin.Sizing
+	Log            *slog.Logger
 }
 
 // NewRegistry returns a registry with the metrics that every process has.
@@ -72,6 +74,10 @@ func Start(listener net.Listener, p Process, o Options) (io.Closer, error) {
 		if err := o.Passwords.Expose(); err != nil {
 			listener.Close()
 			return nil, fmt.Errorf("%s is not a loopback address, so %w: give --http-password-file or set SPOTKV_HTTP_PASSWORD", listener.Addr(), err)
+		}
+		if o.TLS == nil && !o.AllowPlaintext {
+			listener.Close()
+			return nil, fmt.Errorf("%s is not a loopback address, so its password would cross the network in the clear: give --http-tls-cert and --http-tls-key, or --allow-plaintext", listener.Addr())
 		}
 	}
 	listener = netutil.LimitListener(listener, maxConnections)

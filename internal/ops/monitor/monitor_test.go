@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -160,6 +163,23 @@ func TestOffLoopbackNeedsAPassword(t *testing.T) {
 		options := Options{Passwords: credentials.Fixed(password), Log: slog.Default()}
 		if _, err := Start(exposed{listener}, Process{}, options); err == nil || !strings.Contains(err.Error(), "--http-password-file") {
 			t.Errorf("with the password %q: %v", password, err)
+		}
+	}
+}
+
+func TestOffLoopbackNeedsTLSUnlessPlaintextIsAllowed(t *testing.T) {
+	for _, options := range []Options{{}, {AllowPlaintext: true}, {TLS: &tls.Config{}}} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		options.Passwords, options.Log = credentials.Fixed("open-sesame-now"), slog.Default()
+		port, err := Start(exposed{listener}, Process{Metrics: prometheus.NewRegistry()}, options)
+		if err == nil {
+			port.Close()
+		}
+		if refused := err != nil && strings.Contains(err.Error(), "--allow-plaintext"); refused != (options.TLS == nil && !options.AllowPlaintext) {
+			t.Errorf("with %+v: %v", options, err)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func newWorld(t *testing.T, seed uint64, o Options) *world {
 	w := &world{Cluster: commandtest.NewCluster(shards), t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	o.Backend, o.Session, o.WriteHold, o.SlowlogOver = w, seed, cmp.Or(o.WriteHold, writeHold), time.Hour
 	o.Memory = cmp.Or(o.Memory, budget.ForGateway(1<<30))
-	o.PatientKeys, o.GuardedKeys = append(o.PatientKeys, JobKeys), []string{"*:stalled"}
+	o.PatientKeys, o.GuardedKeys = append(o.PatientKeys, JobKeys), []string{"bull:*:stalled"}
 	w.shared = New(w, o)
 	w.Carry = func(e wire.Errand, run func()) { w.leave(fmt.Sprintf("errand %v %v", e.To, e.Step), run) }
 	return w
