@@ -28,9 +28,9 @@ Sidekiq names keys after its process, and Celery's priorities follow any name, s
 |---|---|
 | It has its client's token | It is tried again for half of that token's life. It ends its batch, since a refusal does not spend such a token, and its repeat could otherwise land behind the next command |
 | A `MULTI` with a `ONCE` on one command | It gets a hidden token for the whole. Shards always took that |
-| A script with no `KEYS` | From format 9 its token lies at the tag of the empty key, where such a script is sent anyway. To wrap it in a transaction with a made-up key would have needed no format, but every error would have needed translating back |
+| A script with no `KEYS` | From format 9 its token lies at the tag of the empty key, where such a script is sent anyway. That first missed a transaction that only watches keys, and goes to those: the comparison with Valkey got `MOVED`. To wrap it in a transaction with a made-up key would have needed no format, but every error would have needed translating back |
 | `FLUSHALL`, `CONFIG SET` | They wait until every shard answers, and fail as `NOTAPPLIED` while no part has applied. To repeat a flush that may have applied could delete a key twice |
-| A `MULTI` across tags that reads whole collections | Unchanged: it can get `UNKNOWN`. A token would bring the collections to one shard. The table test plays those on one tag |
+| A `MULTI` across tags that reads whole collections | Unless it pops, it can still get `UNKNOWN`. A token would bring the collections to one shard. The table test plays those on one tag |
 
 ## Memory
 

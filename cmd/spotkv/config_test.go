@@ -68,7 +68,7 @@ func TestMistakesInSettingsAreNamed(t *testing.T) {
 		"gateway:\n  hold: 4":          "line 2: hold: ",
 		"log-format: xml":              `line 1: log-format: "xml" is not one of json, text`,
 		"listen: a:1":                  "line 1: listen belongs, indented, under gateway: or node:",
-		"accept-data-loss: true":       "is not a setting or section: there are gateway, ",
+		"accept-data-loss: true":       "is not a setting or section: there are allow-plaintext, gateway, ",
 		"seed: a:1\nseed: b:2":         "line 2: seed is already set on line 1",
 		"node:\n  dir:":                "line 2: dir has no value",
 		"node:\n  dir: [a, b]":         "line 2: dir needs one plain value",

@@ -48,6 +48,7 @@ func recordedRead(spec *Spec, args Args) Args {
 
 // These bound a transaction across tags that gets such a token, since with one all its keys are brought to one shard.
 // Of the commands that may go through a collection, it has only a few that change one in place, as a worker's LREM does.
+// One that takes a job may also read a few whole, since it would lose that job without a token.
 const mostGatheredWords, mostGatheredBulk = 4096, 16
 
 // WithToken returns a command or a Transaction with a ONCE, or nil if it has a token or cannot have one.
@@ -67,7 +68,8 @@ func WithToken(args, once Args, spans bool, format cluster.Format) (_ Args, adds
 		return once, false
 	}
 	var sources Sources
-	hasKey, words, bulky := false, 0, 0
+	var hasKey, gathers, takes bool
+	var words, bulky int
 	for _, encoded := range args[2:] {
 		queued, _, _ := sources.read(encoded, nil)
 		spec, err := Find(queued)
@@ -82,23 +84,24 @@ func WithToken(args, once Args, spans bool, format cluster.Format) (_ Args, adds
 		if spec.Has(bulk) {
 			bulky++
 		}
-		gathers := spec.Has(bulk) && (!spec.Has(Write) || len(keys) > 1)
-		if words += len(queued); spans && (gathers || words > mostGatheredWords || bulky > mostGatheredBulk) {
-			return nil, false
-		}
+		words += len(queued)
+		gathers = gathers || (spec.Has(bulk) && (!spec.Has(Write) || len(keys) > 1))
+		takes = takes || spec.TakesJobs()
 		hasKey = hasKey || len(keys) > 0
 	}
-	if (needsKey && !hasKey) || len(args) > MaxArgs {
+	heavy := (gathers && !takes) || words > mostGatheredWords || bulky > mostGatheredBulk
+	if (spans && heavy) || (needsKey && !hasKey) || len(args) > MaxArgs {
 		return nil, false
 	}
 	return append(slices.Clip(args), Append(nil, once...)), true
 }
 
-// TokenKey returns the key at whose tag a command or a Transaction has its dated token. That is the empty key if it names none.
+// TokenKey returns the key at whose tag a command or a Transaction has its dated token. If its commands name none, see keylessHome.
 func TokenKey(args Args) []byte {
 	commands := []Args{args}
+	var watches []byte
 	if Is(args[0], "_exec") {
-		commands = nil
+		commands, watches = nil, args[1]
 		var sources Sources
 		for _, encoded := range args[2:] {
 			queued, _, _ := sources.read(encoded, nil)
@@ -115,7 +118,21 @@ func TokenKey(args Args) []byte {
 			return keys[0]
 		}
 	}
+	return keylessHome(watches)
+}
+
+// keylessHome returns the key to whose tag a request goes if its commands name none: the first that it watches, or else the empty key.
+func keylessHome(watches []byte) []byte {
+	for key := range WatchedKeys(watches) {
+		return key
+	}
 	return []byte{}
+}
+
+// KeylessTokenRow is TokenRow for such a request. It also returns the row's hash.
+func KeylessTokenRow(token, watches []byte) (row []byte, hash uint64) {
+	home := keylessHome(watches)
+	return TokenRow(token, home), cluster.Hash(home)
 }
 
 // OwnTokenLife returns how long the token is remembered that a client has given a whole command or Transaction, or zero if it has given none.
@@ -147,6 +164,9 @@ func WithoutTokensReply(reply []byte) []byte {
 	}
 	return append(resp.AppendArray(nil, items-1), bytes.TrimSuffix(rest, []byte(resp.OK))...)
 }
+
+// SaysTokenUsed reports whether a reply refuses a request because a different one has run with its token.
+func SaysTokenUsed(reply []byte) bool { return bytes.Equal(reply, resp.AppendError(nil, errTokenUsed)) }
 
 // MayFitWithoutToken reports whether a reply is the refusal of a whole request, for a limit that its token may have taken it past.
 func MayFitWithoutToken(reply []byte) bool {

@@ -59,6 +59,8 @@ type Once struct {
 	unit timeUnit
 	// place is where it stands among its transaction's commands.
 	place int
+	// watches are that transaction's.
+	watches []byte
 }
 
 // ParseOnce reads the words of a ONCE. It does not check the command.
@@ -261,8 +263,8 @@ func (o *Once) find(x *Request, commands []Args) (first keyspace.Head, err error
 			}
 		}
 	}
-	if len(keys) == 0 && IsDated(o.Token) { // a request without keys is sent to the tag of the empty key
-		return findDated(x, o.Token, nil)
+	if len(keys) == 0 && IsDated(o.Token) {
+		return findDated(x, o.Token, keylessHome(o.watches))
 	}
 	if len(keys) == 0 {
 		return first, errTokenNoKey

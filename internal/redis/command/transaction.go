@@ -78,6 +78,7 @@ func exec(x *Request, args Args) error {
 		return true, runQueued(x, args[2:], o != nil)
 	}
 	if o != nil {
+		o.watches = args[1]
 		return o.apply(x, true, others, run)
 	} else if err == nil {
 		_, err = run()

@@ -149,7 +149,11 @@ func (p *pipeline) spreadBans() {
 		tags := append([]uint64{o.hash}, o.others...)
 		// A refusal can wait its turn for longer than its ban lasts. To refuse behind it then would begin the ban anew.
 		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.bans.covers(tag) })
-		if behind && o.write && !o.recorded && o.isQueued() {
+		switch {
+		case !behind || !o.write || o.recorded || !o.isQueued():
+		case o.takes && o.doubt != nil && o.token.number != 0:
+			p.retries.inquire(o)
+		default:
 			p.refuse(o, errBehind)
 		}
 		for _, tag := range tags {

@@ -118,6 +118,9 @@ func (o *op) losesRight(earlier, user *acl.User) bool {
 		return false
 	}
 	body := o.body
+	if o.inquiring() {
+		body = o.doubt.body
+	}
 	if o.insured {
 		body = command.Rewrite(body, command.WithoutToken)
 	}

@@ -109,7 +109,8 @@ func TestEveryPatientCommandOutlastsAnOutage(t *testing.T) {
 			}
 			if spec.OnShard() && spec.Has(command.Write) && !spec.Has(command.Wraps) {
 				script := "eval return(redis.call(unpack(ARGV))) 0 " + example
-				forms = append(forms, "once @t "+example, "multi;once @t;"+example+";exec", "multi;once @t "+example+";incr @n;exec", script, "multi;"+script+";exec")
+				forms = append(forms, "once @t "+example, "multi;once @t;"+example+";exec", "multi;once @t "+example+";incr @n;exec", script, "multi;"+script+";exec",
+					"watch @w;multi;"+script+";exec")
 			}
 			for _, form := range forms {
 				p := scene{exampleKeys[spec.Group], form}
@@ -126,7 +127,7 @@ func TestEveryPatientCommandOutlastsAnOutage(t *testing.T) {
 	}
 	rounds = append(rounds, []scene{{"set @a 1", "info keyspace"}}, []scene{{"", "config get *"}})
 	rounds = slices.AppendSeq(rounds, slices.Chunk(together, 100))
-	varies := regexp.MustCompile(`^(multi;)?(time|info|client|acl|\w*ttl|xinfo|xpending|zrandmember)\b|xadd`)
+	varies := regexp.MustCompile(`^(watch @w;)?(multi;)?(time|info|client|acl|\w*ttl|xinfo|xpending|zrandmember)\b|xadd`)
 	for seed, scenes := range rounds {
 		calm, stalled := playTogether(t, uint64(seed), scenes, 0), playTogether(t, uint64(seed), scenes, 10*time.Second)
 		for i, p := range scenes {
@@ -145,6 +146,7 @@ func TestNoCommandTakesAJobBehindAnError(t *testing.T) {
 		"bzpopmin sorted 0", "bzpopmax sorted 0", "bzmpop 0 1 sorted min", "xreadgroup group g c noack block 0 streams log >",
 		"lpop list", "rpop list", "lmpop 1 list left", "lmove list other left right", "rpoplpush list other", "spop set",
 		"zpopmin sorted", "zpopmax sorted", "zmpop 1 sorted min", "xreadgroup group g c noack streams log >", "multi;rpop list;incr taken;exec",
+		"multi;rpop list;hgetall a;hgetall b;hgetall c;exec",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 1, Options{})
@@ -158,6 +160,28 @@ func TestNoCommandTakesAJobBehindAnError(t *testing.T) {
 			}
 			w.finish()
 		})
+	}
+}
+
+// The two share a call, whose outcome is unknown. The push is an ordinary write, so it fails.
+func TestAPopBehindAFailedWriteGetsItsJobOrLeavesIt(t *testing.T) {
+	for _, pops := range []string{"rpop emails", "rpop emails;rpop emails", "multi;rpop emails;exec", "multi;rpop emails;incr other;exec"} {
+		for seed := range uint64(20) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, seed, Options{})
+				s := w.dial()
+				s.ask("rpush emails job job")
+				w.losesSteps = true
+				w.stall(4 * time.Second)
+				s.ask(strings.Split("lpush emails later;"+pops, ";")...)
+				replies, left := fmt.Sprint(s.replies), s.ask("lrange emails 0 -1")
+				taken := strings.Count(replies, "job")
+				if taken+strings.Count(left, "job") != 2 || (taken > 0 && !strings.Contains(left, "later")) {
+					t.Errorf("%q, seed %d: it got %s, and the list has %s", pops, seed, replies, left)
+				}
+				w.finish()
+			})
+		}
 	}
 }
 

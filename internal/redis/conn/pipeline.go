@@ -292,11 +292,12 @@ func (p *pipeline) answer(o *op, reply []byte) {
 		p.endVigil()
 	}
 	p.tags.unlink(o)
+	p.retries.endInquiry(o)
 	if o.datedToken != 0 {
 		p.shared.tokens.settle(o.datedToken)
 	}
 	if o.identity != 0 && !o.recorded && !hasCode(reply, notApplied) {
-		p.volley.exposed = true
+		p.volley.noteAnswered(o.identity)
 	}
 	if o.hidesToken {
 		reply = command.WithoutTokensReply(reply)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
-	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
 // No client says what its timeout is, so a pipeline may outlast it. Several libraries then close the connection, and send it all again.
@@ -18,7 +17,8 @@ import (
 //
 // A patient write can outlast any timeout, alone or among other callers' commands. So if its client leaves while it may have applied,
 // the write itself is remembered too, with its hidden token. The next equal write first asks the shard about that token. If the token
-// is unused, the question spends it, and the write runs. Otherwise it gets UNKNOWN: it may be another caller's, so the first reply is not its own.
+// is unused, the inquiry spends it, and the write runs. Otherwise it gets UNKNOWN: it may be another caller's, so the first reply is not its own.
+// A short pipeline whose writes are all patient is judged write by write, so that the resend of one that has not applied still runs.
 
 const (
 	// openingBytes of a pipeline come in its first packet.
@@ -35,8 +35,10 @@ type volley struct {
 	opening uint64
 	// began leaves out the long waits that its client has asked for. One is under way since waitsSince, unless that is zero.
 	began, waitsSince time.Duration
-	// exposed means that one of its writes would apply again.
+	// exposed means that one of its writes would apply again, and is not among answered.
 	exposed bool
+	// answered has the identities of its patient writes that are answered, and may have applied.
+	answered []uint64
 	// resent means that it is taken for one that was left, and has yet to be answered.
 	resent bool
 }
@@ -45,11 +47,26 @@ type volley struct {
 func (c *session) beginVolley(input []byte) {
 	p, first := c.pipe, input[:min(len(input), openingBytes)]
 	opening := xxhash.Sum64(first) + 3*xxhash.Sum64String(c.login.user.Name) + uint64(c.tx.db)
-	p.volley = volley{opening: opening, began: min(p.now, p.in.earliest)}
+	p.volley = volley{opening: opening, began: min(p.now, p.in.earliest), answered: p.volley.answered[:0]}
 	if p.volley.resent = c.shared.abandoned.find(p.volley.opening, p.now, false); p.volley.resent {
 		p.bans.addResent()
 	}
 }
+
+// mostAnswered bounds volley.answered.
+const mostAnswered = 64
+
+// noteAnswered is for a patient write that may have applied.
+func (v *volley) noteAnswered(identity uint64) {
+	if len(v.answered) < mostAnswered {
+		v.answered = append(v.answered, identity)
+	} else {
+		v.exposed = true
+	}
+}
+
+// digestOf stands for one of its answered writes. Only a resend of the whole volley repeats that, since its client may have the reply.
+func (v *volley) digestOf(identity uint64) uint64 { return v.opening*spreading + identity }
 
 // beginWait is for a command that blocks, with a timeout or zero. A client that asks for more than a hold has no shorter patience.
 func (v *volley) beginWait(p *pipeline, timeout time.Duration) {
@@ -70,14 +87,6 @@ func (v *volley) noteOutput(p *pipeline) {
 	}
 }
 
-// sentToken is the dated token of a write that has been sent.
-type sentToken struct {
-	number uint64
-	born   cluster.Millis
-	// keptUntil is a time before which no shard forgets it, even if it is settled.
-	keptUntil time.Duration
-}
-
 // submitUnlessResent is submit for the op of a client's command or transaction. A resend has the same identity.
 func (c *session) submitUnlessResent(o op, args, identity command.Args, then func()) {
 	p := c.pipe
@@ -88,11 +97,15 @@ func (c *session) submitUnlessResent(o op, args, identity command.Args, then fun
 		return
 	}
 	o.identity = xxhash.Sum64(command.Append([]byte(c.login.user.Name), c.tx.db.In(identity)...))
-	if !c.shared.abandoned.find(o.identity, p.now, false) {
+	digest := p.volley.digestOf(o.identity)
+	if !c.shared.abandoned.find(digest, p.now, false) {
+		digest = o.identity
+	}
+	if !c.shared.abandoned.find(digest, p.now, false) {
 		c.submit(o, args, then)
 		return
 	}
-	first, found := c.shared.abandoned.findToken(o.identity, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
+	first, found := c.shared.abandoned.findToken(digest, p.now, !p.host.Traffic().Closed) // unless this resend has been left too
 	switch {
 	case !found: // another resend has just taken its place
 	case p.now < first.keptUntil:
@@ -104,22 +117,20 @@ func (c *session) submitUnlessResent(o op, args, identity command.Args, then fun
 	c.submit(o, args, then)
 }
 
-// submitIfUnused has a resend run only if the first write has not applied, and now never will. It asks that by a read
-// with the first write's token. The read gets an error if that write has its record, and otherwise leaves a record of its own.
+// submitIfUnused has a resend run only if the first write has not applied, and now never will. See inquiry.go.
 func (c *session) submitIfUnused(first sentToken, resend op, args command.Args, then func()) {
 	key := command.TokenKey(args)
-	once := command.HiddenOnce(c.shared.Session, first.number, first.born)
 	unused := false
-	question := op{
+	inquiry := op{
 		hash: cluster.Hash(key), write: true, recorded: true, mayWait: true,
 		identity: resend.identity, token: first, // so that it is remembered again, if this client leaves too
 		tokenLife: command.HiddenTokenLife, doubt: &doubt{failure: errResent, until: first.keptUntil},
 		mutes: func(reply []byte) bool {
-			unused = len(reply) > 0 && resp.Kind(reply[0]) == resp.Integer
+			unused = saysUnused(reply)
 			return true
 		},
 	}
-	c.enqueueWords(question, append(once, []byte("exists"), key), func() {
+	c.enqueueWords(inquiry, c.shared.inquiry(first, key), func() {
 		if !unused {
 			resend.refusal = errResent
 		}
@@ -136,8 +147,14 @@ func (v *volley) leave(p *pipeline) {
 	if cmp.Or(v.waitsSince, p.now)-v.began <= timeout {
 		return
 	}
-	if v.exposed && p.company > 1 && !p.caughtUp() {
+	switch {
+	case p.company <= 1 || p.caughtUp():
+	case v.exposed:
 		p.shared.abandoned.add(v.opening, sentToken{}, p.now, life)
+	default:
+		for _, identity := range v.answered {
+			p.shared.abandoned.add(v.digestOf(identity), sentToken{}, p.now, life)
+		}
 	}
 	for o := range p.ops.Iter() {
 		if o.identity != 0 && !o.answered() && (o.batch != nil || o.doubt != nil) {

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 )
 
@@ -209,6 +210,9 @@ func TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied(t *testing.T) {
 				w.losesSteps = true
 				resends := 1 + seed%2
 				w.stall(time.Duration(3*resends+1) * time.Second)
+				if seed%4 >= 2 {
+					w.awayUntil[w.Map().ShardOf(cluster.Hash([]byte("queues")))] = 0
+				}
 				for range resends {
 					first := w.dial()
 					first.send(sent...)

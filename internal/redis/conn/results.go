@@ -49,6 +49,8 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 		case result.Err != nil && i == 0 && p.withholds(o, result.Err):
 			withheld = true
 		case result.Err != nil && i > 0 && o.patient && o.mayRepeat(result.Err):
+		case result.Err == nil && o.inquiring():
+			p.retries.takeVerdict(o, result.Reply)
 		case i == len(results)-1 && p.retries.dropsToken(o, result.Reply):
 		default:
 			p.takeResult(o, result)

@@ -109,6 +109,8 @@ func companions(ops []*op) []*op {
 			return ops[:i]
 		case hasPatient && hasWrite && !ops[0].write: // a parked shard serves the first read, but only in a call without writes
 			return ops[:i]
+		case o.inquiring():
+			return ops[:max(i, 1)]
 		case o.tokenLife != 0 && o.doubt != nil && i > 0: // only the first command's time in doubt is minded
 			return ops[:i]
 		case o.tokenLife != 0: // a refusal does not spend its token, so its repeat could land after the commands behind it
@@ -152,6 +154,9 @@ type doubt struct {
 	failure error
 	// until is when the tries must end, or Never.
 	until time.Duration
+	// body is the write's own while an inquiry has its place. applied means that an inquiry has found its record.
+	body    []byte
+	applied bool
 }
 
 // noteTry takes in how a try at an op has ended, which began at some time.

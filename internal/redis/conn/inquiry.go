@@ -1,0 +1,65 @@
+package conn
+
+import (
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+)
+
+// Some writes in doubt must not be sent again, and yet it matters whether they have applied. An inquiry finds that out. It is a
+// read with the write's own token. If the write has its record, the shard refuses the read as a different request with that token.
+// Otherwise the read leaves a record of its own, so the write can never apply.
+
+// sentToken is the dated token of a write that has been sent.
+type sentToken struct {
+	number uint64
+	born   cluster.Millis
+	// keptUntil is a time before which no shard forgets it, even if it is settled.
+	keptUntil time.Duration
+}
+
+// inquiry returns the words of one. The key is the write's command.TokenKey.
+func (s *Shared) inquiry(token sentToken, key []byte) command.Args {
+	return append(command.HiddenOnce(s.Session, token.number, token.born), []byte("exists"), key)
+}
+
+// saysUnused reports whether the reply to an inquiry shows that the write has not applied.
+func saysUnused(reply []byte) bool { return len(reply) > 0 && resp.Kind(reply[0]) == resp.Integer }
+
+// inquiring reports whether an op's body is an inquiry about itself.
+func (o *op) inquiring() bool { return o.doubt != nil && o.doubt.body != nil }
+
+// inquire is for a pop in doubt that is behind a failed write on its tag, as when they have shared a call.
+// It may not apply from now on. But if it has, its client must get the reply, which may hold a job.
+func (p *retrier) inquire(o *op) {
+	if o.inquiring() || o.doubt.applied {
+		return
+	}
+	o.doubt.body = o.body
+	o.body = command.Rewrite(o.body, func(args command.Args) command.Args { return p.shared.inquiry(o.token, command.TokenKey(args)) })
+	p.charge(len(o.body)) // its own body stays counted
+}
+
+// takeVerdict handles the reply to an op's inquiry. If the write has applied, it stays queued, and its next try fetches its reply.
+func (p *retrier) takeVerdict(o *op, reply []byte) {
+	p.endInquiry(o)
+	switch {
+	case command.SaysTokenUsed(reply):
+		o.doubt.applied = true
+	case saysUnused(reply):
+		o.doubt = nil
+		p.refuse(o, errBehind)
+	default:
+		p.refuse(o, o.doubt.failure)
+	}
+}
+
+// endInquiry gives an op its own body back.
+func (p *retrier) endInquiry(o *op) {
+	if o.inquiring() {
+		p.charge(-len(o.body))
+		o.body, o.doubt.body = o.doubt.body, nil
+	}
+}
