@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
@@ -13,6 +14,9 @@ import (
 )
 
 // A cut-over is a shipper that first stops the cluster's writes. Any shipper of a retired cluster ends the feed.
+
+// forcedEndWait is how long a cut-over that is being called off looks for an end that no shipper has sealed.
+const forcedEndWait = 5 * time.Second
 
 // retire stops the writes, unless the feed could not end at once.
 func (f *following) retire(ctx context.Context) error {
@@ -87,22 +91,14 @@ func (f *following) reportEnd(ctx context.Context) error {
 }
 
 // callOff lets a cluster that is being cut over take writes again, unless the other store may have taken over.
-func (c *importCommand) callOff(ctx context.Context, cluster *follow.Target) error {
-	end, err := cluster.CallOff(ctx, func(end *feed.Ending) error {
-		err := c.recall(ctx, end)
-		switch {
-		case err == nil:
-			return nil
-		case c.AcceptDataLoss:
-			fmt.Fprintf(os.Stderr, "Going on, though %v. Make sure that no client uses the other store.\n", err)
-			return nil
-		case errors.Is(err, feed.ErrTakenOver):
-			return fmt.Errorf("%w, and this cluster lacks what that has taken since\n"+
-				"Nothing was changed. Let this cluster follow the other one. To open it all the same, pass --accept-data-loss", err)
-		}
-		return fmt.Errorf("the feed has ended, and it is not known whether another store has taken over: %w\n"+
-			"Nothing was changed. Name the feed's place in --follow, with its S3 options. To open the cluster all the same, pass --accept-data-loss", err)
-	})
+func (c *importCommand) callOff(ctx context.Context, session ship.Cluster, cluster *follow.Target) error {
+	err := c.checkUnforced(ctx, session)
+	if err != nil && !errors.Is(err, feed.ErrTakenOver) { // a place that is away is a usual reason to call a cut-over off
+		fmt.Fprintf(os.Stderr, "It is not known whether another store has forced a cut-over: %v.\n", err)
+	} else if err := c.judgeRecall(err); err != nil {
+		return err
+	}
+	end, err := cluster.CallOff(ctx, func(end *feed.Ending) error { return c.judgeRecall(c.recall(ctx, end)) })
 	if err != nil {
 		return err
 	}
@@ -113,18 +109,61 @@ func (c *importCommand) callOff(ctx context.Context, cluster *follow.Target) err
 	return nil
 }
 
-// recall tells the followers of a feed that its end is not the last of the cluster's writes.
-func (c *importCommand) recall(ctx context.Context, end *feed.Ending) error {
-	name := end.Place
+// judgeRecall explains why the other store may have taken over, unless the operator has accepted that.
+func (c *importCommand) judgeRecall(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case c.AcceptDataLoss:
+		fmt.Fprintf(os.Stderr, "Going on, though %v. Make sure that no client uses the other store.\n", err)
+		return nil
+	case errors.Is(err, feed.ErrTakenOver):
+		return fmt.Errorf("%w, and this cluster lacks what that has taken since\n"+
+			"Nothing was changed. Let this cluster follow the other one. To open it all the same, pass --accept-data-loss", err)
+	}
+	return fmt.Errorf("the feed has ended, and it is not known whether another store has taken over: %w\n"+
+		"Nothing was changed. Name the feed's place in --follow, with its S3 options. To open the cluster all the same, pass --accept-data-loss", err)
+}
+
+// openFeed returns the place that --follow names, or else the one that a shipper knew by some name.
+func (c *importCommand) openFeed(ctx context.Context, name string) (backup.Storage, error) {
 	if c.followsPlace() {
 		name = c.Follow[0]
 	}
-	place, err := backup.OpenStorage(ctx, name, c.writeOptions())
-	if err == nil {
-		err = backup.Patiently(ctx, backup.Options{Patience: c.Patience}, func() error { return feed.CallOff(ctx, place, end) })
+	return backup.OpenStorage(ctx, name, c.writeOptions())
+}
+
+// checkUnforced fails with feed.ErrTakenOver if another store has ended the cluster's feed. No shipper need have seen that.
+func (c *importCommand) checkUnforced(ctx context.Context, session ship.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, forcedEndWait)
+	defer cancel()
+	note, err := ship.ReadNote(ctx, session)
+	if err != nil || note == nil { // the cluster has no feed any more
+		return err
 	}
+	place, err := c.openFeed(ctx, note.Place)
+	if err == nil {
+		err = ship.CheckFeeds(ctx, session, place)
+	}
+	if err != nil {
+		return err
+	}
+	last, err := feed.Last(ctx, place)
+	if err == nil && last.Forced {
+		return feed.ErrTakenOver
+	}
+	return err
+}
+
+// recall tells the followers of a feed that its end is not the last of the cluster's writes.
+func (c *importCommand) recall(ctx context.Context, end *feed.Ending) error {
+	place, err := c.openFeed(ctx, end.Place)
+	if err != nil {
+		return err
+	}
+	err = backup.Patiently(ctx, backup.Options{Patience: c.Patience}, func() error { return feed.CallOff(ctx, place, end) })
 	if err != nil && !errors.Is(err, feed.ErrTakenOver) {
-		return fmt.Errorf("%s: %w", name, err)
+		return fmt.Errorf("%s: %w", place, err)
 	}
 	return err
 }

@@ -114,7 +114,7 @@ func (c *importCommand) runLive(ctx context.Context) error {
 	case c.Abandon:
 		err = follow.Abandon(ctx, to)
 		if errors.Is(err, follow.ErrRetired) {
-			return c.callOff(ctx, to)
+			return c.callOff(ctx, session, to)
 		}
 		if err == nil {
 			fmt.Println("The follow is abandoned, and the cluster takes writes. It keeps its keys, which may lack any of the source's writes.")

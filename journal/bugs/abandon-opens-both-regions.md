@@ -8,6 +8,8 @@
 
 **Fix.** Two compare-and-swaps, which [calling-off.md](../calling-off.md) explains. A shipper seals its end in the cluster before it writes it. Once an end is sealed, `--abandon` and the second region's command each create one file in the feed's place, and only the first succeeds.
 
+A tester broke the first version twice. A server that ignores conditional writes let the second region overwrite the verdict, which is now read first. And `--abandon` overlooked a forced end that no shipper had sealed, for which it now looks if the place answers.
+
 **Cost.** A planned cut-over needs `s3:PutObject` in the second region. After a sealed end, `--abandon` must reach the feed's place, or be given `--accept-data-loss`.
 
-**Tests.** `TestAnEndIsSealedOnlyBeforeItsRetirementIsCalledOff`, `TestAnEndIsEitherTakenOverOrCalledOff`, `abandon_opens_both_regions` and `ended_feed_opens_one_region`.
+**Tests.** `TestAnEndIsSealedOnlyBeforeItsRetirementIsCalledOff`, `TestAnEndIsEitherTakenOverOrCalledOff`, `abandon_opens_both_regions`, `plain_s3_server_opens_both_regions`, `abandon_overlooks_a_forced_end` and `ended_feed_opens_one_region`.

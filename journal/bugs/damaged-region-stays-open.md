@@ -12,6 +12,7 @@
 
 **Fix.** Any one shard that keeps changes for the feed shows that the cluster belongs to it. Each shard is then shut as soon as it answers. Shards give up their changes only once `lost` has ended, and a retired cluster follows no other before that.
 The second region writes where it has stopped into the feed's place, and `lost` begins with a copy of the segments from there.
+The shipper reads those for the transactions that a silent shard had torn. It would otherwise take their late parts for a gap.
 
 **Cost.** A shipper that finds a forced end waits for as long as a shard is down. The way back is refused until `lost` is whole, or `--unfollow` has dropped it.
 

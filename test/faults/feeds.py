@@ -161,7 +161,7 @@ def any_write(names=60):
     words = lambda: [word() for _ in range(r(1, 12))]
     one = lambda: random.choice((
         ("SET", key("s"), os.urandom(r(1, 1500)).hex()), ("APPEND", key("s"), word()), ("INCR", key("n")), ("SET", key("s"), word(), "EX", 100000),
-        ("MSET", key("s"), word(), key("s"), word()), ("SET", f"bulk:{r(100 * names)}", os.urandom(1500).hex()),
+        ("SETRANGE", key("s"), r(30000), word()), ("MSET", key("s"), word(), key("s"), word()), ("SET", f"bulk:{r(100 * names)}", os.urandom(1500).hex()),
         ("HSET", key("h"), *[w for field in words() for w in (field, word())]), ("HDEL", key("h"), *words()),
         ("RPUSH", key("l"), *words()), ("LPUSH", key("l"), word()), ("LPOP", key("l"), 2), ("LMOVE", key("l"), key("l"), "LEFT", "RIGHT"),
         ("LSET", key("l"), r(20), word()), ("LREM", key("l"), 0, word()), ("LTRIM", key("l"), 1, 80), ("LINSERT", key("l"), "BEFORE", word(), word()),
@@ -226,6 +226,7 @@ def rare_write():
         ("HSET", hash_, field, "v" * r(200)), ("HSET", hash_, field, "w" * r(200)), ("HPEXPIRE", hash_, random.choice((r(1, 900), 10**8)), "FIELDS", 1, field),
         ("HPERSIST", hash_, "FIELDS", 1, field), ("HINCRBYFLOAT", hash_, "number", 0.1),
         ("RPUSH", brief, *["z" * 300] * r(1, 5)), ("PEXPIRE", brief, r(1, 300)), ("PERSIST", brief), ("RENAME", brief, f"brief:{r(6)}"),
+        ("SETBIT", "many bits", r(10**6), 1), ("PEXPIRE", "many bits", random.choice((r(1, 900), 10**8))),
         ("PFADD", "visitors", r(10**6)), ("SETBIT", "bits", r(10**5), 1), ("GEOADD", "couriers", r(90), r(80), field), ("ONCE", uuid.uuid4().hex, "INCR", "orders"),
     ))
 

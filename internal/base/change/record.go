@@ -22,9 +22,12 @@ const (
 	Expired Kind = 4
 	// Renamed has the database, in one byte, and the key whose value has moved here with its expiry. Both keys have one hash.
 	Renamed Kind = 5
-	// Lost has a reason, in words, why the request's changes could not be told. It has no key, and it makes a gap.
+	// Lost has a reason, in words, why the request's changes could not be told. It makes a gap. It has no key, but with WhyValuesLost.
 	Lost Kind = 6
 )
+
+// WhyValuesLost is the reason of a change that has a Lost record for each key that it has changed, and of its gap.
+const WhyValuesLost = "a restore or a follower wrote more in one request than the feed can carry"
 
 // Record is what a change did to one key.
 type Record struct {
@@ -79,7 +82,7 @@ func (c *Change) EachRecord(visit func(*Record) error) error {
 	return nil
 }
 
-// WhyLost returns the reason of a change that is Lost, which is then its only record, and otherwise nothing.
+// WhyLost returns the reason of a change that is Lost, which then has no other kind of record, and otherwise nothing.
 func (c *Change) WhyLost() (why string) {
 	if len(c.Records) > 0 && Kind(c.Records[0]) == Lost {
 		_ = c.EachRecord(func(r *Record) error { // whoever decodes the records reports any that are malformed

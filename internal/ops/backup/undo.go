@@ -81,10 +81,10 @@ func (m *Moment) PlanUndo(ctx context.Context, to Storage, began clock.Time, o O
 	return undo, err
 }
 
-// checkGaps takes those of a segment after the moment's base.
+// checkGaps takes those of a segment after the moment's base. One that lacks only values does no harm, since its records name the keys.
 func (u *undoing) checkGaps(gaps []feed.Gap) error {
 	for _, gap := range gaps {
-		if gap.Since < u.began.Latest() {
+		if gap.Since < u.began.Latest() && gap.Why != change.WhyValuesLost {
 			return fmt.Errorf("%v.\nSo it is not known which keys have changed. --existing=overwrite in place of --undo restores all that match, and deletes none", gap)
 		}
 	}

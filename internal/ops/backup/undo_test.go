@@ -72,3 +72,15 @@ func TestNoUndoAcrossAGap(t *testing.T) {
 	_, err := h.planUndo("*")
 	wantError(t, err, "it is not known which keys have changed")
 }
+
+func TestAnUndoPassesAGapThatLacksOnlyValues(t *testing.T) {
+	h := newHistory(t)
+	lost := change.Record{Kind: change.Lost, Hash: cluster.Hash([]byte("klarge")), Key: []byte("klarge"), Body: []byte(change.WhyValuesLost)}
+	h.ship(farSecond, []feed.Gap{{Hashes: cluster.AllHashes, Since: h.date(2000), Until: h.date(2001), Why: change.WhyValuesLost}},
+		feed.Step{h.set(900, "klarge=1")}, feed.Step{{Index: 2, Date: h.date(2000), Records: change.AppendRecord(nil, &lost)}})
+	undo, err := h.planUndo("k*")
+	must(t, err)
+	if len(undo.Keys) != 1 || undo.Keys[0].Key != "klarge" || undo.Keys[0].Deleted {
+		t.Errorf("it lists %v", undo.Keys)
+	}
+}

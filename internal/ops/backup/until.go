@@ -300,6 +300,9 @@ func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
 	}
 	c.requests++
 	for i := range records {
+		if records[i].Kind == change.Lost { // its gap is in other hashes, or the moment has been refused
+			continue
+		}
 		if err := c.records.add(c.Base.placeAt(records[i].Hash), &records[i]); err != nil {
 			return err
 		}
@@ -323,7 +326,7 @@ func lacking(stretch *Stretch, step feed.Step) (records []change.Record, inBase 
 	for i := 0; i < len(step) && err == nil; i++ {
 		err = step[i].EachRecord(func(r *change.Record) error {
 			switch {
-			case r.Kind == change.Lost: // a gap stands for it
+			case r.Kind == change.Lost && string(r.Body) != change.WhyValuesLost: // a gap stands for it
 			case stretch.InBase(&step[i], r.Hash):
 				inBase = true
 			default:

@@ -98,11 +98,14 @@ func CallOff(ctx context.Context, place Place, end *Ending) error {
 // settle creates a verdict unless there is one, and returns the one that stands.
 func settle(ctx context.Context, place Place, end uint64, verdict string) (string, error) {
 	name := verdictName(end)
-	err := place.Create(ctx, name, strings.NewReader(verdict+"\n"))
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return "", fmt.Errorf("write %s: %w", name, err)
+	found, err := readSmall(ctx, place, name) // first, since a follower's server may ignore conditional writes
+	if errors.Is(err, fs.ErrNotExist) {
+		err = place.Create(ctx, name, strings.NewReader(verdict+"\n"))
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return "", fmt.Errorf("write %s: %w", name, err)
+		}
+		found, err = readSmall(ctx, place, name)
 	}
-	found, err := readSmall(ctx, place, name)
 	if err == nil && found != calledOff && !strings.HasPrefix(found, takenOver) {
 		err = fmt.Errorf("%s is damaged: it has %.80q", name, found)
 	}

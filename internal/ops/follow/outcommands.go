@@ -18,7 +18,7 @@ import (
 //
 // That server expires keys by itself, while a renewal may be on its way, and a later edit would then make a key of only some members.
 // So until the cut-over every lifetime of a collection or field is put off by some centuries, into a range by which it is known again.
-// A string needs none of that, since each of its changes replaces it.
+// So is that of a long string, which may be edited too. A short string needs none of that, since each of its changes replaces it.
 
 // Dates before putOffBelow are put off by putOffBy. Redis takes a field's expiry up to twice that.
 const putOffBy, putOffBelow cluster.Millis = 1 << 45, 1 << 44
@@ -50,9 +50,9 @@ for _, key in ipairs(page[2]) do
 			if fieldAt then redis.call('hpexpireat', key, fieldAt, 'fields', 1, field) end
 		end
 	end
-	if at and kind ~= 'string' then redis.call('pexpireat', key, at) end
+	if at and (kind ~= 'string' or redis.call('strlen', key) >= %[3]d) then redis.call('pexpireat', key, at) end
 end
-return page[1]`, putOffBy, putOffBelow)
+return page[1]`, putOffBy, putOffBelow, command.LeastPatchedBytes)
 
 // outBatch gathers commands. It begins and ends in database 0.
 type outBatch struct {
@@ -94,6 +94,9 @@ func (b *outBatch) addEntry(e *command.Entry) error {
 		return nil
 	case e.Kind == command.StringEntry && e.Expiry == 0:
 		b.run(e.DB, "set", e.Name, e.Values[0])
+		return nil
+	case e.Kind == command.StringEntry && len(e.Values[0]) >= command.LeastPatchedBytes:
+		b.run(e.DB, "set", e.Name, e.Values[0], []byte("pxat"), putOff(e.Expiry))
 		return nil
 	case e.Kind == command.StringEntry:
 		b.run(e.DB, "set", e.Name, e.Values[0], []byte("pxat"), keyspace.Number(e.Expiry))

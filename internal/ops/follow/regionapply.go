@@ -237,6 +237,9 @@ func (s *sink) addRecord(r *change.Record) error {
 	s.add(ingest.ChangeOfRecord(*r))
 	commands, err := command.CommandsAfter(r)
 	for _, args := range commands {
+		if s.leads != nil { // which only a cluster in format 9 has
+			args = ingest.Admitted(args)
+		}
 		s.add(ingest.ChangeBy(command.DB(r.DB), r.Key, args))
 	}
 	return err

@@ -390,3 +390,19 @@ func TestAStrayKeysExpiryIsPassedOver(t *testing.T) {
 	b.want("exists a", ":0")
 	wantError(t, b.play(r, "set b 1"), "resharded")
 }
+
+func TestAFeedsEditMayPassTheLimitOnItsKey(t *testing.T) {
+	b := newBench(t, 1)
+	r := b.start()
+	replay := command.NewReplay()
+	value := make([]byte, command.MaxValueBytes/2)
+	for id := 1; id <= command.MaxCollectionBytes/len(value)+1; id++ {
+		edit := append(command.Words("xadd", "events", fmt.Sprint(id), "f"), value)
+		r.add(ingest.ChangeBy(0, edit[1], ingest.Admitted(edit)))
+		must(t, r.flush(t.Context()))
+		_, err := replay.Run(0, edit)
+		must(t, err)
+	}
+	r.at.Position = r.position
+	wantError(t, b.play(r, "xadd events 1000 f v"), "would exceed the limit")
+}

@@ -186,7 +186,7 @@ func bitfield(mayWrite bool) func(*Request, Args) error {
 			_ = steps[i].run(x, bitmap)
 		}
 		if last >= 0 && !bytes.Equal(bitmap, h.Payload) {
-			x.update(&h, bitmap)
+			x.patch(&h, bitmap)
 		}
 		return nil
 	}

@@ -81,7 +81,7 @@ func setbit(x *Request, args Args) error {
 		return err
 	}
 	putBit(bitmap, offset, byte(bit))
-	x.update(&h, bitmap)
+	x.patch(&h, bitmap)
 	return x.Integer(old)
 }
 

@@ -19,6 +19,7 @@ import (
 //
 //	nothing                                    Deleted or Expired
 //	rows from before the request, with edits   Edited (captureedits.go)
+//	a long string, changed in part             Edited (capturepatch.go)
 //	anything else                              Entire
 
 const (
@@ -57,6 +58,8 @@ type changedHead struct {
 	recorded bool
 	// moved means that the request has renamed a collection with rows of its own to this head.
 	moved bool
+	// replaced means that some touch was not Partial.
+	replaced bool
 }
 
 // record returns the head's, without a body.
@@ -110,6 +113,7 @@ func (x *Request) changedHeads() []changedHead {
 			places[string(row.Key)] = at
 		}
 		heads[at].row = row
+		heads[at].replaced = heads[at].replaced || !x.Touches[i].Partial
 	}
 	for i := range heads {
 		if h := &heads[i]; h.row.Value != nil {
@@ -184,13 +188,32 @@ func (x *Request) endCapture() {
 		all.lost = whyTooLarge
 	}
 	if all.lost != "" {
-		x.Captured = eval.Captured{Records: change.AppendLost(nil, keyspace.RowHash(x.Span.Lo), all.lost)}
+		x.Captured = eval.Captured{Records: x.lostRecords(all.lost)}
 		return
 	}
 	x.Captured = all.Captured
 	if len(all.Tails) > 1 && slices.ContainsFunc(all.Tails, x.isOverwritten) { // so that the leader counts the bytes that it cannot share
 		x.Captured = eval.Captured{Records: all.Whole()}
 	}
+}
+
+// lostRecords returns those of a call whose changes cannot be told. If they were too large, the records name the keys, as an undo needs.
+func (x *Request) lostRecords(why string) (records []byte) {
+	named := map[string]bool{}
+	for _, c := range x.Tx.Changes() {
+		h := keyspace.ParseHead(c.Key)
+		if why != whyTooLarge || len(records) > change.MaxRecordsBytes {
+			break
+		}
+		if h.Class == keyspace.KeyRows && !named[string(c.Key)] {
+			named[string(c.Key)] = true
+			records = change.AppendRecord(records, &change.Record{Kind: change.Lost, Hash: h.Hash, DB: uint8(h.DB), Key: h.Name, Body: []byte(change.WhyValuesLost)})
+		}
+	}
+	if len(records) == 0 || len(records) > change.MaxRecordsBytes {
+		return change.AppendLost(nil, keyspace.RowHash(x.Span.Lo), why)
+	}
+	return records
 }
 
 // isOverwritten reports whether a later request of the call has changed a tail's row.

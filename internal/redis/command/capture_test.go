@@ -163,3 +163,38 @@ func TestARenamedCollectionHasItsValueUnlessThatIsTooLarge(t *testing.T) {
 	script := "redis.call('expire', KEYS[1], 60) redis.call('rename', KEYS[1], KEYS[2]) redis.call('persist', KEYS[2])"
 	s.run([]string{"eval", script, "2", "list", "{list}new"}, change.Renamed, change.Edited, change.Deleted)
 }
+
+func TestAChangeToAPartOfALongStringShipsOnlyThatPart(t *testing.T) {
+	s := newFedShard(t)
+	s.run([]string{"set", "seen", strings.Repeat("ab", 1<<19)}, change.Entire)
+	for _, line := range []string{
+		"setbit seen 4000000 1", "setbit seen 30000000 0", "setrange seen 255 xyz", "append seen end\x00", "expire seen 100", "persist seen", "getex seen px 9",
+		"bitfield seen set u8 0 1 incrby u16 900000 7 set u8 31000000 0",
+	} {
+		s.run(strings.Fields(line), change.Edited)
+		if s.bytes > 200 {
+			t.Errorf("%q takes %d bytes", line, s.bytes)
+		}
+	}
+	s.run([]string{"eval", "redis.call('set', KEYS[1], redis.call('get', KEYS[1])) redis.call('append', KEYS[1], 1)", "1", "seen"}, change.Entire)
+	s.shard.Format = cluster.Format8
+	s.run([]string{"setbit", "seen", "7", "0"}, change.Entire)
+}
+
+func TestAWriteThatIsTooLargeAndCannotBeRefusedNamesItsKeys(t *testing.T) {
+	s := newFedShard(t)
+	s.run(pushOf(10, 1<<20), change.Entire)
+	s.run(pushOf(9, 1<<20), change.Edited)
+	s.shard.Operate()
+	s.shard.Fed = func(records []byte) {
+		_ = (&change.Change{Records: records}).EachRecord(func(r *change.Record) error {
+			s.records = append(s.records, fmt.Sprintf("%d %s: %s", r.Kind, r.Key, r.Body))
+			return nil
+		})
+	}
+	s.records = nil
+	s.shard.Evaluate(1000, true, command.Body([]string{"set", "small", "1"}, []string{"copy", "list", "copy"}))
+	if want := []string{"6 small: " + change.WhyValuesLost, "6 copy: " + change.WhyValuesLost}; !slices.Equal(s.records, want) {
+		t.Errorf("the records are %.100q", s.records)
+	}
+}

@@ -61,14 +61,9 @@ func (x *Request) ownerAfter(t *keyspace.Touch) ownerName {
 // A larger collection gets a Renamed record in place of its value.
 const mostMovedBytes = change.MaxRecordsBytes - 2<<20
 
-// eachEditRecord gives the survivors' moves in order, and then their edits, and marks their heads as recorded.
+// eachEditRecord gives the patches of strings, the survivors' moves in order, and then their edits. It marks their heads as recorded.
 // All the request's records have room for some bytes. It stops if these alone have too many.
 func (x *Request) eachEditRecord(heads []changedHead, room int, add func(*change.Record)) {
-	all := x.survivors(heads)
-	if len(all) == 0 {
-		return
-	}
-	x.shipMovedWhole(heads, all, room)
 	fits := func(r *change.Record) bool {
 		room -= recordOverhead + len(r.Key) + len(r.Body)
 		if room < 0 {
@@ -76,6 +71,17 @@ func (x *Request) eachEditRecord(heads []changedHead, room int, add func(*change
 		}
 		return room >= 0
 	}
+	for i := range heads {
+		if r, patched := x.patchRecord(&heads[i]); patched && fits(&r) {
+			heads[i].recorded = true
+			add(&r)
+		}
+	}
+	all := x.survivors(heads)
+	if len(all) == 0 {
+		return
+	}
+	x.shipMovedWhole(heads, all, room)
 	for i := range x.Touches {
 		t := &x.Touches[i]
 		if t.From == nil || all[x.ownerAfter(t)] == nil {
@@ -91,7 +97,7 @@ func (x *Request) eachEditRecord(heads []changedHead, room int, add func(*change
 		h := &heads[i]
 		shape, _ := h.DecodeShape()
 		s := all[ownerName{h.Hash, shape.ID}]
-		h.recorded = s != nil
+		h.recorded = h.recorded || s != nil
 		// A Renamed record may have an expiry that a later command has changed.
 		// A transaction's commit takes any large key without a record for one that nobody has told of.
 		if s == nil || (len(s.Commands) == 0 && s.expiry == h.Expiry && !h.moved && x.sharing == nil) {

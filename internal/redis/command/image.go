@@ -27,16 +27,19 @@ const (
 	imageFormat              // a shard's cluster.Format as bytes, and empty bytes, from format 9 on
 )
 
-// These flags say that a shard is eval.Call.Feeding, that it is Shut, or that it refuses these reads. Releases up to 0.10 read only the bits below them.
+// These flags say that a shard is eval.Call.Feeding, that it is Shut, that it refuses these reads, or that it takes patches of strings.
+// Releases up to 0.10 read only the bits below them.
 const (
 	imageFeeding = 1 << (16 + iota)
 	imageShut
 	imageRefusesReads
+	imagePatchesStrings
 )
 
 // settingsOf returns the field of a shard's imageSettings.
 func settingsOf(x *Request) uint64 {
-	return uint64(x.Notify) | codec.Flag(x.Feeding)*imageFeeding | codec.Flag(x.Shut)*imageShut | codec.Flag(x.refusesReads(nil))*imageRefusesReads
+	return uint64(x.Notify) | codec.Flag(x.Feeding)*imageFeeding | codec.Flag(x.Shut)*imageShut |
+		codec.Flag(x.refusesReads(nil))*imageRefusesReads | codec.Flag(x.patchesStrings())*imagePatchesStrings
 }
 
 // imageRowOverhead is about the most that a row takes in an image beyond its key and value.

@@ -96,6 +96,7 @@ func persist(x *Request, h keyspace.Head) error {
 	if expires {
 		h.Expiry = 0
 		x.Save(&h)
+		x.NotePartial(&h)
 	}
 	return x.Boolean(expires)
 }
@@ -148,6 +149,7 @@ func expire(name string, unit timeUnit) func(*Request, Args) error {
 			return x.Integer(0)
 		}
 		x.SaveUntil(&h, at)
+		x.NotePartial(&h)
 		return x.Integer(1)
 	}
 }

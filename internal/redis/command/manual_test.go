@@ -43,6 +43,7 @@ An error that Redis has too, such as ~WRONGTYPE~, fails only its own command, as
 | Rows that a script, or a command that moves or combines values, reads across shards, and again those that it writes | %d MiB |
 | Reply | %d MiB |
 | Work of a command, transaction or script | %d rows touched (a row counts again for each %d bytes), %d rows and %d MiB written, and %d MiB of memory |
+| The same, while the [feed of changes](changes.md) is on | 18 MiB of changed values in each shard. Across shards, a large collection's new members count twice as written |
 | ~MATCH~ or ~CONFIG GET~ pattern | %d bytes. ~CONFIG GET~ takes 256 of them |
 | Script source | %d KiB |
 | Script run | %d steps, of about 10 ns, and %d MiB allocated |

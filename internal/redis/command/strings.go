@@ -76,7 +76,7 @@ func appendTo(x *Request, h keyspace.Head, args Args) error {
 	if len(h.Payload)+len(args[2]) > MaxValueBytes {
 		return errValueSize
 	}
-	x.update(&h, slices.Concat(h.Payload, args[2]))
+	x.patch(&h, slices.Concat(h.Payload, args[2]))
 	return strlen(x, h, nil)
 }
 
@@ -221,8 +221,10 @@ func getex(x *Request, args Args) error {
 	value := h.Payload
 	if expiry != 0 {
 		x.SaveUntil(&h, expiry)
+		x.NotePartial(&h)
 	} else if o.lifetime == "persist" && h.Expiry != 0 {
 		x.replace(&h, value)
+		x.NotePartial(&h)
 	}
 	return x.Bulk(value)
 }
@@ -362,7 +364,7 @@ func setrange(x *Request, args Args) error {
 		value := make([]byte, max(len(h.Payload), int(offset)+len(patch)))
 		copy(value, h.Payload)
 		copy(value[offset:], patch)
-		x.update(&h, value)
+		x.patch(&h, value)
 	}
 	return strlen(x, h, nil)
 }

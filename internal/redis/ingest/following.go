@@ -187,6 +187,13 @@ func ChangeBy(db command.DB, key []byte, args command.Args) Change {
 	return Change{Hash: cluster.Hash(key), Weight: len(encoded) + command.MemberWeight*(1+len(args)/2), encoded: encoded}
 }
 
+// admittedPrefix starts the words of a change that no limit on a key may refuse.
+const admittedPrefix = "_admitted"
+
+// Admitted returns the words for ChangeBy of a feed's edit. Its source has held the whole request to the limits on a key,
+// and an edit may pass those on its way, as an XADD does before its XTRIM. It needs cluster.Format9.
+func Admitted(edit command.Args) command.Args { return append(command.Words(admittedPrefix), edit...) }
+
 // ChangesOf yields those that replace a key by a valid entry. A key's entries must come in order.
 // Given tokens of the key, as from Watch, they have no effect once it has changed.
 func ChangesOf(e *command.Entry, tokens ...[]byte) iter.Seq[Change] {
@@ -390,6 +397,10 @@ func (f follower) change(db command.DB, words command.Args) error {
 			return command.Errorf("the key %.128q in database %d: %v", e.Name, e.DB, err)
 		}
 		return nil
+	}
+	if len(words) > 1 && command.Is(words[0], admittedPrefix) {
+		words, x.Admitted = words[1:], true
+		defer func() { x.Admitted = false }()
 	}
 	x.DB = keyspace.DB(db)
 	borrowed := x.Borrowed()

@@ -91,8 +91,11 @@ func ErrPastLimits(members, bytes int) error {
 }
 
 // checkSize refuses a change that grows a collection past a limit. One that is past it
-// may shrink, and a restore builds whatever a cluster once held.
+// may shrink, and a restore builds whatever a cluster once held. So does a feed's edit, which may pass the limit on its way.
 func (c *Collection) checkSize() error {
+	if c.x.Admitted {
+		return nil
+	}
 	members, bytes := LimitsOf(c.Family)
 	if max(c.rows[valuePart], c.Ordered()) > members {
 		return ErrPastLimits(members, bytes)

@@ -18,11 +18,13 @@ const touchBytes = 160
 type Touch struct {
 	// Change is its place among the request's changed rows.
 	Change int
-	// Was is what the row held, without the payload. WasOwner named that record's other rows, and Owner names the new one's.
+	// Was is what the row held. Only a string keeps its payload. WasOwner named that record's other rows, and Owner names the new one's.
 	Was             Record
 	WasOwner, Owner OwnerID
 	// Lapsed means that what the row held had expired.
 	Lapsed bool
+	// Partial means that the command has changed only a part of a string, or only the expiry.
+	Partial bool
 	// From is the row of the head whose value was transferred here, or nil.
 	From []byte
 	Edits
@@ -48,7 +50,9 @@ func (x *Access) noteTouch(h *Head) {
 		return
 	}
 	t := Touch{Change: len(x.Tx.Changes()) - 1, Was: h.Stored, WasOwner: h.Stored.owner(), Owner: h.owner()}
-	t.Was.Payload = nil
+	if t.Was.Kind != StringKind {
+		t.Was.Payload = nil
+	}
 	end := cluster.Earliest(h.Stored.Expiry, h.FieldsEnd(&h.Stored))
 	t.Lapsed = end != 0 && end <= x.TimeAt(h.Hash) && !x.Following
 	x.Keep(touchBytes)
@@ -69,6 +73,13 @@ func (x *Access) lastTouch(h *Head) *Touch {
 		return nil
 	}
 	return &x.Touches[len(x.Touches)-1]
+}
+
+// NotePartial follows the saving of a head whose command has changed only a part of its string, or only its expiry.
+func (x *Access) NotePartial(h *Head) {
+	if t := x.lastTouch(h); t != nil {
+		t.Partial = h.Exists()
+	}
 }
 
 // handOverEdits follows the saving of a collection's head.

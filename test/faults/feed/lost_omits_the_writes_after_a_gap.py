@@ -45,9 +45,8 @@ def story():
     need(within(60, lambda: not east.running("shipper")), log_of(east, "shipper")[-300:])
     say(last_words := log_of(east, "shipper").splitlines()[-1])
     need(east.processes["shipper"].returncode == 0, last_words)
-    read = "changes", "--from", feed.place + "/lost", "--since", "start"
-    say("the manual's command says:", east.spotkv(*read).stderr or "no error")
-    need((lost := east.spotkv(*read, "--skip-gaps")).returncode == 0, lost.stderr)
+    lost = east.spotkv("changes", "--from", feed.place + "/lost", "--since", "start")
+    expect(lost.returncode == 0, f"the manual's command says: {lost.stderr}")
     listed = {json.loads(line).get("key") for line in lost.stdout.splitlines()}
     absent = [key for key in saved if west_client.insist("GET", key) is None]
     nowhere = [key for key in absent if key not in listed]

@@ -1,8 +1,11 @@
 package order
 
 import (
+	"context"
+	"errors"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -26,4 +29,22 @@ func (s *Sequencer) Sequel() feed.Header {
 		sh.addCursor(&h)
 	}
 	return h
+}
+
+// RecallTorn takes in the transactions that a whole feed has without some of their parts, so that those are released when they come.
+func (s *Sequencer) RecallTorn(ctx context.Context, place feed.Place) error {
+	for chain := feed.At(place, 1); ; {
+		segment, err := chain.Read(ctx, cluster.AllHashes)
+		if errors.Is(err, feed.ErrNotYet) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for _, step := range segment.Steps {
+			if !step.Whole() {
+				s.torn[step[0].Part.ID] = s.clock
+			}
+		}
+	}
 }

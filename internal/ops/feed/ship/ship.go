@@ -230,6 +230,9 @@ func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
 			return err
 		}
 		r.chain, err = r.sequencer.Resume(ctx, s.Store)
+		if err == nil && s.baseless {
+			err = r.sequencer.RecallTorn(ctx, s.Store)
+		}
 		return err
 	})
 	s.update(func(state *State) { state.Last = r.sequencer.Last() })
