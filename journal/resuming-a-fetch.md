@@ -34,6 +34,11 @@ The last was built, with the second as its fallback for a source that has restar
 
 None of these was timed.
 
+## What went wrong
+
+A model tester hung the disk of a new machine that held nothing (`hung_label_hides_a_hung_newcomer`). The first call to meet that was the creation of the empty file, which was not timed as [writes of tables are](bugs/hung-table-writes.md).
+So the machine never counted as ailing, and kept the rescues that it had been given. That call is now timed too (`TestAFetchThatHangsAtItsLabelIsTimed`).
+
 ## What it leaves
 
 - If the source itself goes, the fetch begins again from another.

@@ -40,7 +40,9 @@ func (p *partial) label() string { return fmt.Sprintf(labelName, p.file.id, p.sh
 func (p *partial) labelPath() string { return p.file.store.dir.data(tablesName, p.label()) }
 
 func (p *partial) writeLabel() error {
-	label, err := p.file.store.dir.fs.Create(p.labelPath(), vfs.WriteCategoryUnspecified)
+	s := p.file.store
+	defer s.tableWrites.end(s.tableWrites.begin()) // on a new machine it may be the first call to meet a hung disk
+	label, err := s.dir.fs.Create(p.labelPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

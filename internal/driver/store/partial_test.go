@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/spotkv/spotkv/internal/driver/table"
 )
@@ -101,5 +103,24 @@ func TestAnInterruptedFetchThatNobodyResumesLeavesNothing(t *testing.T) {
 		if left := f.tableFiles(); len(left) > 0 {
 			t.Errorf("%v are left", left)
 		}
+	}
+}
+
+func TestAFetchThatHangsAtItsLabelIsTimed(t *testing.T) {
+	var o *opened
+	timed := false
+	o = open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "fetch") {
+			time.Sleep(2 * endedCounts)
+			timed = o.LongestTableWrite() >= 2*endedCounts
+		}
+		return nil
+	})))
+	defer o.close()
+	staged, _ := o.StageResumable(0, 7)
+	staged.begin(0)
+	staged.Discard()
+	if !timed {
+		t.Error("the node would not see that its disk hangs")
 	}
 }
