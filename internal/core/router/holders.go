@@ -13,8 +13,7 @@ import (
 // With two holders, the call goes to another node only as follows:
 //
 //   - While one of them is still heard, it goes to that one instead, whose refusal makes room.
-//   - If those that have not restarted are silent, the gateway may only be cut off. The next leader is the judge: see wire.Request.Casualties.
-//   - If both have restarted, it is harmful, and fails for good.
+//   - Otherwise the next leader is the judge (wire.Request.Casualties). The gateway may only be cut off, or the request too light to do harm.
 //
 // docs/replication.md has the argument.
 
@@ -118,6 +117,8 @@ func (r *Router) noteHolder(c *call) {
 		*hs = Holders{shard: c.Shard, nodes: [2]holder{h}, firstSentAt: c.began, firstAt: r.now.Mono - max(r.fleet.quiet(p), 0)/2, term: s.ledTerm}
 	case p.heard <= hs.firstAt && (!h.led || s.term <= hs.term):
 		// It was neither heard nor elected since the first fell silent, so it may have died with that one.
+	case hs.full() && !p.silent && h.is(p):
+		// It is the judge, and still lives. If it took a holder's place, it would be sent the request unaccused.
 	case hs.full() && hs.nodes[0].running(&r.fleet) != nil:
 		hs.nodes = [2]holder{hs.nodes[1], h} // a judge has heard one of the two, and this gateway cannot tell which
 	default:
@@ -148,7 +149,7 @@ func (r *Router) mayLeave(c *call, leader *peer) bool {
 	return true
 }
 
-// destination returns the node for a call's next attempt: the one proposed, or a holder in its place. It is nil if the call is harmful.
+// destination returns the node for a call's next attempt: the one proposed, or a holder in its place.
 func (r *Router) destination(c *call, proposed *peer) *peer {
 	hs := &c.holders
 	hs.remove(func(h *holder) bool { return !h.led && h.running(&r.fleet) == nil })
@@ -156,9 +157,6 @@ func (r *Router) destination(c *call, proposed *peer) *peer {
 		return proposed
 	}
 	first, second := hs.nodes[0].running(&r.fleet), hs.nodes[1].running(&r.fleet)
-	if first == nil && second == nil {
-		return nil
-	}
 	var latest *peer
 	for _, p := range [...]*peer{first, second} {
 		if p != nil && r.fleet.answers(p) && (latest == nil || p.heard > latest.heard) {

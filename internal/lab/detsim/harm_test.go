@@ -2,10 +2,13 @@ package detsim
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
@@ -73,4 +76,29 @@ func (s *stage) insistOnScript(source string, limit time.Duration) (err error) {
 		}
 	}
 	return err
+}
+
+// Two leaders die in turn of other causes, each with the request unanswered. A third can see for itself that it is light.
+func TestALightRequestOutlastsTwoLeaders(t *testing.T) {
+	t.Parallel()
+	onStage(t, func(s *stage, _ *machine) {
+		s.rest()
+		var dead []*machine
+		release := s.ensnare(func(from, _ *host, f *wire.Frame) bool {
+			m := s.machineAt(from)
+			if len(dead) < 2 && !slices.Contains(dead, m) && slices.ContainsFunc(f.Shard, func(m wire.ShardMessage) bool { return m.Payload() > 2000 }) {
+				dead = append(dead, m)
+				s.after(0, func() { s.crash(m) })
+			}
+			return slices.Contains(dead, m)
+		})
+		op := s.call(s.near, s.key, request{verb: "SET", value: fmt.Sprintf("%02500d", 1)})
+		if len(dead) != 2 || op.err != nil || op.end-op.start > 2*time.Second {
+			t.Errorf("%d machines died, and the call ended after %v with %v", len(dead), op.end-op.start, op.err)
+		}
+		release(false)
+		for _, m := range dead {
+			s.boot(m)
+		}
+	})
 }

@@ -184,6 +184,9 @@ func (c *concurrency) unlatch(held []string, first func(), resume func(*request)
 
 // offloadWrite has a worker evaluate a write, in at least a lane and holding one more row.
 func (l *Leader) offloadWrite(q *request, lane eval.Lane, row []byte) {
+	if lane > eval.Light && l.shard.keepsBack(q) {
+		return
+	}
 	q.lane = max(q.lane, lane)
 	q.latch(row)
 	if l.acquire(q) {

@@ -45,6 +45,20 @@ func (f *Front) answerInquiry(q *request) {
 	}
 }
 
+// keepsBack reports whether a request that is large, or needs more than the light lane, may have ended two nodes already.
+// It has then been refused, or waits for this node's own verdicts. Any other request is too small to be the cause.
+func (s *Shard) keepsBack(q *request) bool {
+	switch {
+	case s.front.blamed(q):
+		s.refuse(q, wire.Harmful)
+	case s.front.awaitsVerdicts(q):
+		s.hold(q)
+	default:
+		return false
+	}
+	return true
+}
+
 // isLost reports whether one of a request's casualties is silent to this node too, or has restarted.
 func (f *Front) isLost(q *request, casualty int) bool {
 	p, boot := f.Roster.Get(q.Casualties[casualty]), q.CasualtyBoots[casualty]
