@@ -18,8 +18,8 @@
 
 **Fix.** A call keeps its *holders*: the processes that were sent it and have not answered (`router/holders.go`). [The design](../holders.md) has the rules and the options.
 
-**Cost.** While two nodes hold a request, no takeover moves it to a third until one has answered. If both are paused, a patient command waits for the first to wake, up to a minute, though its shard serves others.
+**Cost.** While two nodes hold a request, no takeover moves it to a third until one has answered. If both are paused, a large or heavy patient command waits for the first to wake, up to a minute, though its shard serves others.
 
 **What is left.** See the design's last section.
 
-**Tests.** `TestASlowHarmfulRequestCostsTwoNodes`, with three planted bugs; `TestARequestIsNotBlamedForPauses`; `TestEachTryBringsTheHoldersOfTheLast`; `TestAScriptOfASlowTrainGoesOnOnlyWithItsHolders`; and the three scripts.
+**Tests.** `TestASlowHarmfulRequestCostsTwoNodes`, with three planted bugs; `TestARequestIsNotBlamedForPauses`; `TestEachTryBringsTheHoldersOfTheLast`; `TestAScriptOfASlowTrainGoesOnOnlyWithItsHolders`; `TestALightRequestOutlastsTwoLeaders`; `TestACommandThatGotNoResultBringsTheHoldersOfItsBatch`; and the scripts that this page and the design name.

@@ -48,7 +48,7 @@ var takeoverMutants = []struct {
 	{"a deposed leader refuses a request that it still runs", simulated("TestASlowHarmfulRequestCostsTwoNodes", "nodes ran it"),
 		edit{"core/replica/serve/requests.go", " && f.isRunning(q) {", " && false {"}},
 	{"a request's next try forgets its holders", simulated("TestASlowHarmfulRequestCostsTwoNodes", "nodes ran it"),
-		edit{"core/router/holders.go", "\t\tc.holders = *c.Holders\n", ""}},
+		edit{"core/router/holders.go", "\t\tc.holders = *last\n", ""}},
 	{"roll calls during an upgrade", simulated("TestBeforeFormat8OnlyVerdictsReplaceALeader", "the roll was called"),
 		edit{gatewaysTakeover, "s.cell.format < cluster.Format8", "s.cell.format < cluster.Format7"}},
 }

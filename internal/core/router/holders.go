@@ -1,7 +1,9 @@
 package router
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -21,7 +23,38 @@ import (
 const endedAfter = time.Minute
 
 // Holders are the nodes that may have run a request without answering. A failure hands them to the request's next call.
-type Holders struct {
+// It never changes, and nil has none.
+type Holders struct{ byShard []holders }
+
+// With returns those of both. Where both have a shard, the newer count.
+func (h *Holders) With(newer *Holders) *Holders {
+	if h == nil || newer == nil || h == newer {
+		return cmp.Or(newer, h)
+	}
+	both := &Holders{byShard: slices.Clone(newer.byShard)}
+	for _, own := range h.byShard {
+		if newer.of(own.shard) == nil {
+			both.byShard = append(both.byShard, own)
+		}
+	}
+	if len(both.byShard) == len(newer.byShard) {
+		return newer
+	}
+	return both
+}
+
+// of returns those in one shard, or nil.
+func (h *Holders) of(shard cluster.ShardID) *holders {
+	for i := 0; h != nil && i < len(h.byShard); i++ {
+		if h.byShard[i].shard == shard {
+			return &h.byShard[i]
+		}
+	}
+	return nil
+}
+
+// holders are a request's in one shard.
+type holders struct {
 	shard cluster.ShardID
 	// nodes has the earlier first. An unused place has the node zero, and comes last.
 	nodes [2]holder
@@ -69,11 +102,11 @@ func (p *peer) boot() cluster.BootID {
 	return p.Boot
 }
 
-func (hs *Holders) full() bool { return hs.nodes[1].node != 0 }
+func (hs *holders) full() bool { return hs.nodes[1].node != 0 }
 
-func (hs *Holders) has(p *peer) bool { return hs.nodes[0].is(p) || hs.nodes[1].is(p) }
+func (hs *holders) has(p *peer) bool { return hs.nodes[0].is(p) || hs.nodes[1].is(p) }
 
-func (hs *Holders) remove(gone func(*holder) bool) {
+func (hs *holders) remove(gone func(*holder) bool) {
 	for i := len(hs.nodes) - 1; i >= 0; i-- {
 		if hs.nodes[i].node == 0 || !gone(&hs.nodes[i]) {
 			continue
@@ -87,14 +120,14 @@ func (hs *Holders) remove(gone func(*holder) bool) {
 }
 
 // release takes in that a node has answered an attempt.
-func (hs *Holders) release(p *peer, seq uint64, attempt uint32) {
+func (hs *holders) release(p *peer, seq uint64, attempt uint32) {
 	hs.remove(func(h *holder) bool { return h.is(p) && (seq > h.seq || attempt >= h.attempt) })
 }
 
 // inherit gives a new call the holders of its request's last.
 func (c *call) inherit() {
-	if c.Holders != nil && c.Holders.shard == c.Shard {
-		c.holders = *c.Holders
+	if last := c.Holders.of(c.Shard); last != nil {
+		c.holders = *last
 	}
 }
 
@@ -114,7 +147,7 @@ func (r *Router) noteHolder(c *call) {
 	}
 	switch {
 	case hs.nodes[0].node == 0:
-		*hs = Holders{shard: c.Shard, nodes: [2]holder{h}, firstSentAt: c.began, firstAt: r.now.Mono - max(r.fleet.quiet(p), 0)/2, term: s.ledTerm}
+		*hs = holders{shard: c.Shard, nodes: [2]holder{h}, firstSentAt: c.began, firstAt: r.now.Mono - max(r.fleet.quiet(p), 0)/2, term: s.ledTerm}
 	case p.heard <= hs.firstAt && (!h.led || s.term <= hs.term):
 		// It was neither heard nor elected since the first fell silent, so it may have died with that one.
 	case hs.full() && !p.silent && h.is(p):
@@ -188,8 +221,9 @@ func (r *Router) failure(c *call, reason string) *Error {
 		err.Outcome = ErrUnknown
 	}
 	r.noteHolder(c)
-	if c.holders.shard == c.Shard && (c.holders.nodes[0].node != 0 || c.Holders != nil) { // an empty list replaces the last try's too
-		err.Holders = new(c.holders)
+	if c.holders.nodes[0].node != 0 || c.Holders.of(c.Shard) != nil { // an empty list replaces the last try's too
+		c.holders.shard = c.Shard
+		err.Holders = &Holders{byShard: []holders{c.holders}}
 	}
 	if c.obstacle == harmed && r.hasEnded(&c.holders.nodes[0]) && r.hasEnded(&c.holders.nodes[1]) {
 		err.Blame = OnRequest

@@ -109,7 +109,7 @@ func (r *Router) followSplit(c *call, reply *wire.Reply) bool {
 				r.reviewSoon(c.Shard)
 			}
 		}
-		c.attempt, c.hops, c.overdue, c.poll, c.holders = 0, 0, 0, poll{}, Holders{}
+		c.attempt, c.hops, c.overdue, c.poll, c.holders = 0, 0, 0, poll{}, holders{}
 		r.address(c, to)
 		r.enter(c)
 	}

@@ -1,8 +1,10 @@
 package conn
 
 import (
+	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -43,4 +45,32 @@ func TestEachTryBringsTheHoldersOfTheLast(t *testing.T) {
 			w.finish()
 		})
 	}
+}
+
+// A train that a shard refuses goes on with only its first commands, and gives the others no result.
+func TestACommandThatGotNoResultBringsTheHoldersOfItsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		harmed := &router.Error{Outcome: router.ErrNotApplied, Reason: "harmful", Blame: router.OnRequest, Holders: &router.Holders{}}
+		var afresh atomic.Int64
+		w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+			if !strings.Contains(string(call.Body), "fatal") {
+				return apply()
+			}
+			if call.Holders == nil {
+				afresh.Add(1)
+			}
+			return router.Result{Err: harmed}
+		}
+		s := w.dial()
+		s.ask("client setname patient")
+		var commands []string
+		for i := range 24 {
+			commands = append(commands, fmt.Sprint("incr k", i%12))
+		}
+		if reply := s.ask(append(commands, "eval return('fatal') 1 k0")...); afresh.Load() != 1 {
+			t.Errorf("it got %s, after %d calls that began afresh", reply, afresh.Load())
+		}
+		w.finish()
+	})
 }

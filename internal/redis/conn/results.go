@@ -3,6 +3,7 @@ package conn
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -17,6 +18,7 @@ var (
 // finish takes in the results of a batch's first commands. A command that gets no reply here stays in the queue, and goes again in its turn.
 func (p *pipeline) finish(b *batch, results []txn.Result) {
 	p.retire(b)
+	b.keepHolders(results)
 	first := b.ops[0]
 	if len(results) == 0 { // the first reply is large
 		if first == p.ops.Front() && p.shared.pressed() && !p.shared.finishes(lightBytes) {
@@ -82,6 +84,18 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 	p.recycle(b)
 	p.noteEnd()
 	p.send()
+}
+
+// keepHolders has the commands of a batch that has not wholly succeeded bring its router.Holders to their next try.
+func (b *batch) keepHolders(results []txn.Result) {
+	succeeded := len(results) == len(b.ops) && !slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil })
+	if succeeded || len(b.requests) == 0 { // the second has not used its stream
+		return
+	}
+	holders := b.stream.Holders()
+	for _, o := range b.ops {
+		o.holders = o.holders.With(holders)
+	}
 }
 
 // lastApplied returns the index of the last write that has applied or may have, or else -1.

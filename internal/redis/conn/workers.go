@@ -2,7 +2,6 @@ package conn
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"time"
 
@@ -164,7 +163,6 @@ func (p *retrier) noteTry(o *op, err error, began time.Duration) {
 	if err == nil {
 		return
 	}
-	o.holders = cmp.Or(router.HoldersIn(err), o.holders)
 	cause, routed := errors.AsType[*router.Error](err)
 	switch {
 	case o.hasToken() && o.doubt == nil && errors.Is(err, router.ErrUnknown):

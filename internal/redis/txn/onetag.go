@@ -133,6 +133,7 @@ func (s *Stream) endTagCall() {
 	}
 	switch {
 	case result.Err != nil:
+		s.holders = router.HoldersIn(result.Err)
 		t.fail(result.Err)
 	case len(t.requests) > 1:
 		t.handOut(result.Body)

@@ -67,6 +67,7 @@ func (r *readRound) callFor(read *tagRead) router.Call {
 		r.stream.enter(func() {
 			read.ended, read.result = true, result
 			r.stream.worked += result.Worked
+			r.run.holders = r.run.holders.With(router.HoldersIn(result.Err))
 			r.useResults()
 		})
 	}

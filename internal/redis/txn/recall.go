@@ -68,6 +68,7 @@ func (a *attempt) unwind() {
 		a.release()
 		if instead := a.instead; instead != nil && (!a.stalled || !a.inRound) {
 			a.instead = nil
+			a.run.holders = a.run.holders.With(a.failed.holders())
 			instead()
 		}
 		return
@@ -76,6 +77,7 @@ func (a *attempt) unwind() {
 	case a.inRound || a.recalls > 0:
 	case a.anyTry(tryLost):
 		a.disarm() // and the locks stay until the shards have settled it
+		a.run.holders = a.run.holders.With(a.failed.holders())
 		a.refused(a.failed[0].shard, withOutcome(a.failed[0].err, router.ErrUnknown))
 	case a.flawed:
 		a.commit()
