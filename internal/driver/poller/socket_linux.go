@@ -115,6 +115,10 @@ func (d *direction) try(c *Conn, b []byte) (int, error) {
 	n, errno := uintptr(0), unix.EINTR
 	for errno == unix.EINTR && !c.Closed() {
 		n, _, errno = unix.RawSyscall6(d.trap, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), d.flags, 0, 0)
+		// At urgent data, Linux reports an interrupted read as EAGAIN. No event follows for the input behind it.
+		if errno == unix.EAGAIN && d == &c.in && c.unusual.Load() && c.isReadable() {
+			errno = unix.EINTR
+		}
 	}
 	switch {
 	case errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR:
@@ -132,6 +136,14 @@ func (d *direction) try(c *Conn, b []byte) (int, error) {
 	pace.bytes.Add(int64(n))
 	d.spent = d == &c.in && int(n) < len(b) && !c.unusual.Load()
 	return int(n), nil
+}
+
+// isReadable asks the kernel whether input or its end is waiting. It needs the lock of the reading direction.
+func (c *Conn) isReadable() bool {
+	asked := unix.PollFd{Fd: int32(c.fd), Events: unix.POLLIN}
+	var noWait unix.Timespec
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return asked.Revents&unix.POLLIN != 0
 }
 
 // transfer waits until some of b has gone or come. It needs the lock.

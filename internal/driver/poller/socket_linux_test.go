@@ -54,24 +54,54 @@ func TestAStreamArrivesWholeBothWays(t *testing.T) {
 	}
 }
 
-// The kernel stops a read at urgent data and before the end, and reports all three with one event.
-func TestAShortReadHidesNothing(t *testing.T) {
-	near, far := pair(t)
+// sendUrgently sends "one", an urgent byte and "two", and closes.
+func sendUrgently(t *testing.T, far *net.TCPConn) {
 	raw, _ := far.SyscallConn()
 	must(t, raw.Control(func(fd uintptr) { must(t, unix.Sendto(int(fd), []byte("one!"), unix.MSG_OOB, nil)) }))
 	_, err := far.Write([]byte("two"))
 	must(t, errors.Join(err, far.Close()))
+}
+
+// The kernel stops a read at urgent data and before the end, and reports all three with one event.
+func TestAShortReadHidesNothing(t *testing.T) {
+	near, far := pair(t)
+	sendUrgently(t, far)
 	time.Sleep(20 * time.Millisecond)
 	<-near.Readable
-	// At urgent data, Linux answers EAGAIN to a thread that has a signal pending, such as the one by which Go preempts it.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	preempting := unix.Sigset_t{}
-	preempting.Val[0] = 1 << (unix.SIGURG - 1)
-	must(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preempting, nil))
-	defer func() { must(t, unix.PthreadSigmask(unix.SIG_UNBLOCK, &preempting, nil)) }()
 	if got, err := io.ReadAll(near); err != nil || string(got) != "onetwo" {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+// At urgent data, Linux answers EAGAIN to a thread that has a signal pending, such as the one by which Go preempts it.
+func TestASignalAtUrgentDataHidesNothing(t *testing.T) {
+	var conns []*Conn
+	for range 400 {
+		near, far := pair(t)
+		sendUrgently(t, far)
+		conns = append(conns, near)
+	}
+	time.Sleep(20 * time.Millisecond)
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	process, thread := unix.Getpid(), unix.Gettid()
+	signalled := make(chan struct{}, 1)
+	go func() {
+		defer close(signalled)
+		const most = 1 << 20 // so that the reader goes on, even if the signals leave it no time
+		for sent := 0; sent < most && t.Context().Err() == nil; sent++ {
+			_ = unix.Tgkill(process, thread, unix.SIGURG)
+			signal(signalled)
+		}
+	}()
+	for _, near := range conns {
+		<-near.Readable
+		<-signalled
+		got, err := io.ReadAll(near)
+		if err != nil || string(got) != "onetwo" {
+			t.Fatalf("got %q, %v", got, err)
+		}
 	}
 }
 
