@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,11 +42,8 @@ const (
 // servePipes starts a gateway that holds the key "large", and returns a way to dial it.
 func servePipes(t *testing.T) func() *peer {
 	l := &pipes{make(chan net.Conn), t.Context()}
-	// Many calls are under way before any reply shows its size. They end one by one, since replies that
-	// are taken in on several threads at once may each find the same room, and so small a budget has none to spare.
-	var calls atomic.Int64
 	backend := intercepted(func(_ router.Call, apply applyFunc) router.Result {
-		time.Sleep(time.Millisecond + time.Duration(calls.Add(1)))
+		time.Sleep(time.Millisecond) // so that many calls are under way before any reply shows its size
 		return apply()
 	})
 	go func() {

@@ -65,9 +65,29 @@ func (s *Shared) ShortWithout(bytes int) bool {
 
 // finishes reports whether there is room for what is already under way: a command that is partly
 // read, or a reply. Large ones may go on to three quarters of the reservation.
-func (s *Shared) finishes(bytes int) bool {
-	held := int(s.held.Load())
+func (s *Shared) finishes(bytes int) bool { return s.finishesBeside(int(s.held.Load()), bytes) }
+
+func (s *Shared) finishesBeside(held, bytes int) bool {
 	return (s.Memory.Commands*3/2).Admits(held, bytes) && held < int(s.Memory.Commands)
+}
+
+// claimRoom reports whether the gateway finishes something of a size. If so, it adds a reply's bytes to the shared total
+// in the same step, so that no other thread finds the same room. The charge for that reply then adds nothing more.
+func (p *pipeline) claimRoom(size, replyBytes int) bool {
+	s := p.shared
+	for {
+		held := s.held.Load()
+		switch {
+		case !s.finishesBeside(int(held), size):
+			s.Shortage()
+			return false
+		case replyBytes <= p.reportStep():
+			return true
+		case s.held.CompareAndSwap(held, held+int64(replyBytes)):
+			p.reported += replyBytes
+			return true
+		}
+	}
 }
 
 // slim lets go of what a deep pipeline has left behind in a lean connection.

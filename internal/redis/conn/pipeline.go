@@ -223,14 +223,19 @@ func (p *pipeline) wake() time.Duration {
 // charge counts memory. The shared total moves in large steps, to stay uncontended.
 func (p *pipeline) charge(bytes int) {
 	p.held += bytes
-	step := lightBytes / 2
-	if p.lean {
-		step = leanOutput
-	}
+	step := p.reportStep()
 	if change := p.held - p.reported; change > step || change < -step || (p.held == 0 && change != 0) {
 		p.shared.held.Add(int64(change))
 		p.reported = p.held
 	}
+}
+
+// reportStep is how far the shared total may be from what the connection holds.
+func (p *pipeline) reportStep() int {
+	if p.lean {
+		return leanOutput
+	}
+	return lightBytes / 2
 }
 
 func (p *pipeline) tooMuch(bytes int) bool {
@@ -313,7 +318,7 @@ func (p *pipeline) answer(o *op, reply []byte) {
 
 // advance moves the replies whose turn has come to the output.
 func (p *pipeline) advance() {
-	before := len(p.out)
+	before, freed := len(p.out), 0
 	for p.ops.Len() > 0 {
 		o := p.ops.Front()
 		if !o.answered() {
@@ -342,7 +347,7 @@ func (p *pipeline) advance() {
 		if len(p.out) > start {
 			p.sight.keep = keptBytes
 		}
-		p.charge(-o.bytes())
+		freed += o.bytes()
 		p.ops.PopFront()
 		p.countOp(o, -1)
 		p.tags.noteRemoval()
@@ -355,7 +360,7 @@ func (p *pipeline) advance() {
 		p.out = nil
 	}
 	p.unread.set(len(p.out)+p.writing, p.now)
-	p.charge(len(p.out) - before)
+	p.charge(len(p.out) - before - freed) // in one step, or other threads would find room that a reply still takes
 }
 
 // observe takes in how long a command has waited for its reply, also behind others.

@@ -120,9 +120,9 @@ func (p *pipeline) refuseOverload(refused *op) {
 	}
 }
 
-// lacksRoom reports whether there is no memory for a read's reply.
+// lacksRoom reports whether there is no memory for a read's reply. Otherwise it claims that memory.
 func (p *pipeline) lacksRoom(o *op, reply []byte) bool {
-	return len(reply) > opBytes && !o.write && !p.shared.finishes(p.held+len(reply)) && p.shared.pressed()
+	return len(reply) > opBytes && !o.write && !p.claimRoom(p.held+len(reply), len(reply))
 }
 
 // takeResult answers a command.
@@ -133,10 +133,10 @@ func (p *pipeline) takeResult(o *op, result txn.Result) {
 		p.refuse(o, result.Err)
 	case result.Err != nil:
 		p.refuse(o, readFailure(result.Err))
+	case size > opBytes && o.write && !o.patient && !p.claimRoom(0, size):
+		p.refuse(o, errReplyDropped)
 	case !p.shared.pressed():
 		p.answer(o, result.Reply)
-	case size > opBytes && o.write && !o.patient && !p.shared.finishes(0):
-		p.refuse(o, errReplyDropped)
 	case size <= command.PrefixReplyBytes:
 		p.answer(o, bytes.Clone(result.Reply)) // or it would pin its whole frame
 	default:
