@@ -47,6 +47,9 @@ func (f *following) checkReady(ctx context.Context, last *feed.Header, o backup.
 	if err := ship.CheckFeeds(ctx, f.shipper.Cluster, f.storage); err != nil {
 		return err
 	}
+	if err := backup.Patiently(ctx, o, func() error { return feed.Probe(ctx, f.storage) }); err != nil {
+		return err
+	}
 	lag, err := ship.Lag(ctx, f.shipper.Cluster, last)
 	if err != nil {
 		return err

@@ -167,15 +167,14 @@ func explainOutflow(ctx context.Context, err error, own bool) error {
 }
 
 func (c *exportCommand) cutOverToServer(ctx context.Context, out *follow.Outflow, shipper *backupCommand, own bool) error {
-	err := out.Connect(ctx)
-	if errors.Is(err, feed.ErrNone) {
-		err = fmt.Errorf("%w. If an earlier cut-over has ended the cluster's feed, name its place in --from", follow.ErrNoExport)
+	session, err := dialCluster(ctx, c.Seed, c.SecretFile)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = out.CheckUnevicted()
-	}
-	if err == nil {
-		err = checkNear(ctx, out)
+	defer session.Close()
+	proof, err := prove(ctx, out, shipper.target(session))
+	if errors.Is(err, follow.ErrDiffers) {
+		return errors.Join(fmt.Errorf("%w\nNo write was stopped. Run `spotkv export --follow` again, which loads all keys anew", err), out.StartOver(ctx))
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was changed", err)
@@ -186,19 +185,40 @@ func (c *exportCommand) cutOverToServer(ctx context.Context, out *follow.Outflow
 	}
 	err = flow(ctx, out)
 	if err == nil {
-		err = out.Finish()
+		err = out.Finish(ctx, proof)
 	}
-	if err == nil {
-		err = backup.Patiently(ctx, out.Options, func() error { return feed.TakeOver(ctx, out.From, 0) })
+	if errors.Is(err, follow.ErrDiffers) {
+		err = errors.Join(err, out.StartOver(ctx))
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nNeither side is ready. Run this again with --from %s, or open the cluster with `spotkv import --abandon`", err, out.From)
+	}
+	if proof.Rough > 0 {
+		fmt.Println("Some keys were too large to compare by more than their type, length and expiry.")
 	}
 	fmt.Println("The server has every write that the cluster has acknowledged. Point the application at it.")
 	if own {
 		fmt.Printf("You may now delete %s.\n", out.From)
 	}
 	return nil
+}
+
+// prove does all of a cut-over that can be done while the writes go on.
+func prove(ctx context.Context, out *follow.Outflow, cluster *follow.Target) (*follow.Proof, error) {
+	err := out.Connect(ctx)
+	if errors.Is(err, feed.ErrNone) {
+		err = fmt.Errorf("%w. If an earlier cut-over has ended the cluster's feed, name its place in --from", follow.ErrNoExport)
+	}
+	if err == nil {
+		err = checkNear(ctx, out)
+	}
+	if err == nil {
+		err = out.CheckUnevicted()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return out.Prove(ctx, cluster)
 }
 
 // checkNear keeps the writes from stopping while the server is far behind the feed.

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,10 +9,13 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/follow"
@@ -55,6 +59,40 @@ func (e *exit) connect(t *testing.T) (*follow.Outflow, error) {
 		err = nil
 	}
 	return out, err
+}
+
+// originCluster is an origin as a comparison reads it.
+type originCluster struct {
+	origin *origin
+	mu     sync.Mutex
+}
+
+func (*originCluster) Spec() cluster.Spec {
+	return cluster.Spec{ID: originSpec.ID, Shards: 1, Cells: 1}
+}
+
+func (c *originCluster) Map() cluster.Map { return c.Spec().FoundingMap() }
+
+func (*originCluster) Format() cluster.Format { return cluster.BuildFormats.Newest }
+
+func (c *originCluster) Submit(calls ...router.Call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, call := range calls {
+		call.Done(router.Result{Body: c.origin.shard.Evaluate(originTime, call.Write, call.Body)})
+	}
+}
+
+func (e *exit) prove(t *testing.T, out *follow.Outflow) (*follow.Proof, error) {
+	return out.Prove(t.Context(), &follow.Target{Cluster: &originCluster{origin: e.origin}, Parallel: 1, Tell: func(string) {}})
+}
+
+func (e *exit) finish(t *testing.T, out *follow.Outflow) error {
+	proof, err := e.prove(t, out)
+	if err != nil {
+		return err
+	}
+	return out.Finish(t.Context(), proof)
 }
 
 func (o *origin) ask(db command.DB, words ...string) resp.Value {
@@ -103,7 +141,7 @@ func TestAnExportHasEachChangeOnceThroughKillsAndLateRenewals(t *testing.T) {
 	}
 	e.passes.Store(math.MaxInt64)
 	last, err := e.connect(t)
-	check(t, errors.Join(err, last.Run(t.Context()), last.Finish()))
+	check(t, errors.Join(err, last.Run(t.Context()), e.finish(t, last)))
 
 	judge := rdbtest.Start(t, rdbtest.Valkey, "")
 	eachOriginKey(func(db command.DB, key string) {
@@ -144,8 +182,78 @@ func TestAnExportLoadsANewBaseAfterAGapAndNeedsAnEmptyServer(t *testing.T) {
 	o.lose()
 	o.base()
 	o.ship(feed.Header{End: true})
-	check(t, errors.Join(<-ended, out.Finish()))
+	check(t, errors.Join(<-ended, e.finish(t, out)))
 	if got := fmt.Sprint(e.Do("exists", "stale"), e.Do("exists", "fresh")); got != "0 1" {
 		t.Errorf("the keys from before and after the gap count %s", got)
+	}
+}
+
+// catchUp runs an export until the server has the last segment.
+func (e *exit) catchUp(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	out := &follow.Outflow{From: e.origin.place, To: follow.Source{Addrs: []string{e.addr}}, Options: backup.Options{Tell: func(string) {}}}
+	if err := out.Connect(ctx); !errors.Is(err, follow.ErrNoExport) {
+		check(t, err)
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- out.Run(ctx) }()
+	for out.Through() < originTime+cluster.Millis(e.origin.serial) && len(ended) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	if err := <-ended; out.Through() < originTime+cluster.Millis(e.origin.serial) {
+		t.Fatal(err)
+	}
+}
+
+func TestAMoveOutComparesTheKeys(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The server runs before ahead of the comparison, and after behind it. A late write at the cluster follows that.
+		before, after []any
+		late, want    string
+	}{
+		"nothing differs":                 {late: "rpush jobs 3"},
+		"a key was evicted":               {before: []any{"del", "cart"}, want: `"cart"`},
+		"a write was refused":             {before: []any{"lpop", "jobs"}, want: `"jobs"`},
+		"a stranger has written":          {before: []any{"set", "stray", 1}, want: `"stray"`},
+		"a lifetime differs":              {before: []any{"persist", "jobs"}, want: `"jobs"`},
+		"a late write meets a stranger's": {after: []any{"lpop", "jobs"}, late: "rpush jobs 3", want: `"jobs"`},
+		"a key is evicted too late":       {after: []any{"config", "set", "maxmemory-policy", "allkeys-random", "maxmemory", 1}, want: "has evicted"},
+		"scripts are refused":             {before: []any{"acl", "setuser", "default", "-pexpireat"}, want: "could not set the lifetimes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrigin(t, 17)
+			e := newExit(t, o)
+			o.base()
+			for _, line := range []string{"set cart 1", "rpush jobs 1 " + strings.Repeat("2", 2000), "pexpireat jobs 3996000000001"} {
+				o.do(line)
+			}
+			o.run(1)
+			e.catchUp(t)
+			if c.before != nil {
+				e.Do(c.before...)
+			}
+			out, err := e.connect(t)
+			check(t, err)
+			proof, err := e.prove(t, out)
+			if (err != nil) != (c.before != nil) {
+				t.Fatalf("while the writes go on, it gives %v", err)
+			}
+			if c.after != nil {
+				e.Do(c.after...)
+				e.Do("config", "set", "maxmemory", 0)
+			}
+			if c.want == "has evicted" { // which has taken the position too
+				err = out.Finish(t.Context(), proof)
+			} else if err == nil {
+				o.do(c.late)
+				o.ship(feed.Header{End: true})
+				check(t, out.Run(t.Context()))
+				err = out.Finish(t.Context(), proof)
+			}
+			if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+				t.Errorf("got %v, want %s", err, c.want)
+			}
+		})
 	}
 }

@@ -17,7 +17,7 @@ const RemainderFolder = "lost"
 // ForceEnd ends a feed after whatever its last segment is, unless it has ended already.
 // To take the next number is also the fence: no shipper can add to the feed from then on.
 func ForceEnd(ctx context.Context, store Store) error {
-	if err := probe(ctx, store); err != nil {
+	if err := Probe(ctx, store); err != nil {
 		return err
 	}
 	last, err := Last(ctx, store)

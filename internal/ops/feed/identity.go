@@ -40,7 +40,7 @@ func Identify(ctx context.Context, place Place) (of cluster.ID, id change.FeedID
 // Claim returns the id of a cluster's feed in a place, which it draws if there is none yet.
 // It first makes sure that the store refuses to create a file twice.
 func Claim(ctx context.Context, store Store, of cluster.ID) (change.FeedID, error) {
-	if err := probe(ctx, store); err != nil {
+	if err := Probe(ctx, store); err != nil {
 		return 0, err
 	}
 	err := store.Create(ctx, idName, strings.NewReader(fmt.Sprintf(idForm+"\n", uint64(of), rand.Uint64()|1)))
@@ -54,7 +54,8 @@ func Claim(ctx context.Context, store Store, of cluster.ID) (change.FeedID, erro
 	return id, err
 }
 
-func probe(ctx context.Context, store Store) error {
+// Probe fails unless a store takes new files, and refuses to create one twice.
+func Probe(ctx context.Context, store Store) error {
 	name := fmt.Sprintf("feed/probe-%016x", rand.Uint64())
 	defer func() { _ = store.Delete(ctx, name) }() // the credentials need not allow that
 	err := store.Create(ctx, name, strings.NewReader("first"))

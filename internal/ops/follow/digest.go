@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -31,6 +32,8 @@ type digest struct {
 	sum    uint64
 	// untold sums up what a master does not always tell its replicas of a stream: times, counts and idle consumers.
 	untold uint64
+	// padding counts the zeros at the end of a string, which sum leaves out.
+	padding int
 	// fieldExpiry is the mean of the fields that have one.
 	expiry, fieldExpiry float64
 	// rough means that the key was too large for DUMP, so that sum and fieldExpiry are not known.
@@ -52,7 +55,9 @@ func digestOf(e *command.Entry) (d digest) {
 		text = codec.AppendBytes(text[:0], m[0])
 		switch d.length++; e.Kind {
 		case command.StringEntry:
-			text = codec.AppendBytes(text[:0], hyperloglog.Canonical(m[0]))
+			value := hyperloglog.Canonical(m[0])
+			trimmed := bytes.TrimRight(value, "\x00")
+			text, d.padding = codec.AppendBytes(text[:0], trimmed), len(value)-len(trimmed)
 		case command.ListEntry:
 			text = codec.AppendUints(text, uint64(d.length))
 		case command.SortedSetEntry:
@@ -88,13 +93,17 @@ func digestOf(e *command.Entry) (d digest) {
 func near(a, b float64) bool { return max(a-b, b-a) <= expirySlack }
 
 func (d digest) matches(other digest) bool {
-	return d.kind == other.kind && d.length == other.length && near(d.expiry, other.expiry) &&
+	return d.kind == other.kind && d.length == other.length && d.padding == other.padding && near(d.expiry, other.expiry) &&
 		(d.rough || other.rough || (d.sum == other.sum && near(d.fieldExpiry, other.fieldExpiry)))
 }
 
 // mends reports whether the cluster's key has the source's outline, but may differ in a way that following cannot help, or comparing cannot show.
 func (d digest) mends(ours digest) bool {
 	outline := ours
+	if d.kind == command.StringEntry && d.padding > ours.padding { // a master does not pass on a BITFIELD that has only padded its string
+		outline.padding = d.padding
+		return d.matches(outline)
+	}
 	if outline.rough = true; !d.matches(outline) {
 		return false
 	}

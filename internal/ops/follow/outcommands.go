@@ -8,6 +8,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/rdb"
@@ -28,11 +29,41 @@ func putOff(at cluster.Millis) []byte {
 	switch {
 	case at < putOffBelow:
 		at += putOffBy
-	case at >= putOffBy && at < putOffBy+putOffBelow:
+	case isPutOff(at):
 		at = putOffBy + putOffBelow
 	}
 	return keyspace.Number(at)
 }
+
+func isPutOff(at cluster.Millis) bool { return at >= putOffBy && at < putOffBy+putOffBelow }
+
+// bringBackEntry ends putOff in a key that has been read from the server.
+func bringBackEntry(e *command.Entry) {
+	if e.Kind != command.StringEntry && isPutOff(e.Expiry) {
+		e.Expiry -= putOffBy
+	}
+	for i := 2; i < len(e.Values) && e.Kind == command.TimedHashEntry; i += 3 {
+		if at := command.ValueTime(e.Values[i]); isPutOff(at) {
+			e.Values[i] = command.TimeValue(at - putOffBy)
+		}
+	}
+}
+
+// tryBringBack is a script that runs each command of bringBack, and changes nothing. It takes the position's key, and 1 if fields may have lifetimes.
+const tryBringBack = `
+local absent = KEYS[1] .. ':absent'
+redis.call('scan', 0, 'count', 1)
+redis.call('pexpiretime', absent)
+redis.call('type', absent)
+redis.call('pexpireat', absent, 1)
+redis.call('del', absent)
+if ARGV[1] == '1' then
+	redis.call('hkeys', absent)
+	redis.call('hpexpiretime', absent, 'fields', 1, 'field')
+	redis.call('hpexpireat', absent, 1, 'fields', 1, 'field')
+end`
+
+func flagOf(on bool) string { return strconv.FormatUint(codec.Flag(on), 10) }
 
 // bringBack is a script that takes one step of a SCAN, and ends putOff for its keys. It is safe to repeat.
 // Its arguments are the cursor, and 1 if fields may have lifetimes. It replies with the next cursor.

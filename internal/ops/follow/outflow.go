@@ -13,7 +13,6 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
-	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
@@ -46,6 +45,10 @@ type outPosition struct {
 	TimedFields bool  `json:"timed_fields"`
 	// Ended means that the server has all that the cluster took before it was retired.
 	Ended bool `json:"ended"`
+	// Load is drawn for each base.
+	Load uint64 `json:"load,omitempty"`
+	// ComparedIn is the server's process in which every key has then been found equal. Some may have their true lifetimes already.
+	ComparedIn string `json:"compared_in,omitempty"`
 }
 
 // Outflow keeps a Redis or Valkey server equal to a cluster, from the place of that cluster's feed.
@@ -109,20 +112,28 @@ func (o *Outflow) Connect(ctx context.Context) error {
 	return o.load()
 }
 
-func (o *Outflow) load() error {
-	v, err := o.server.do("GET", o.key)
-	if err != nil {
-		return err
-	}
-	o.stored, o.at = string(v.Text), outPosition{}
-	if o.stored == "" {
-		return ErrNoExport
-	}
-	if err := json.Unmarshal(v.Text, &o.at); err != nil {
-		return fmt.Errorf("the key %s is not as an export has left it: %w", o.key, err)
-	}
+func (o *Outflow) load() (err error) {
+	o.at, o.stored, err = o.server.exportAt(o.key)
 	o.publish()
-	return nil
+	return err
+}
+
+// exportAt returns the position in a key, and its text.
+func (c *conn) exportAt(name string) (at outPosition, text string, err error) {
+	if _, err := c.do("SELECT", "0"); err != nil {
+		return at, "", err
+	}
+	v, err := c.do("GET", name)
+	if err != nil {
+		return at, "", err
+	}
+	if len(v.Text) == 0 {
+		return at, "", ErrNoExport
+	}
+	if err := json.Unmarshal(v.Text, &at); err != nil {
+		return at, "", fmt.Errorf("the key %s is not as an export has left it: %w", name, err)
+	}
+	return at, string(v.Text), nil
 }
 
 // publish shows the position to other goroutines.
@@ -179,11 +190,24 @@ func (o *Outflow) commit() error {
 	o.publish()
 	for _, reply := range replies {
 		if refusal := reply.Err(); refusal != nil {
-			o.at.Segment, o.at.Through, o.at.Ended = 0, 0, false
-			return errors.Join(fmt.Errorf("%s has refused a change, so the next run will load all keys again: %w", o.server.addr, refusal), o.commit())
+			return errors.Join(fmt.Errorf("%s has refused a change, so the next run will load all keys again: %w", o.server.addr, refusal), o.forget())
 		}
 	}
 	return nil
+}
+
+// forget has the next run load a base.
+func (o *Outflow) forget() error {
+	o.at = outPosition{Run: o.at.Run, Evicted: o.at.Evicted}
+	return o.commit()
+}
+
+// StartOver follows an ErrDiffers. It ends any export that runs, and has the next load all keys again.
+func (o *Outflow) StartOver(ctx context.Context) error {
+	if err := o.takeOver(ctx); err != nil {
+		return err
+	}
+	return o.forget()
 }
 
 // exec empties the batch into one transaction, which runs only if the position is still the one that this run has stored.
@@ -222,9 +246,18 @@ func (o *Outflow) commitIfFull() error {
 	return o.commit()
 }
 
-func (o *Outflow) evicted() (int64, error) {
-	stats, err := o.server.info("stats")
+func (c *conn) evicted() (int64, error) {
+	stats, err := c.info("stats")
 	return number(stats["evicted_keys"]), err
+}
+
+// date returns the server's.
+func (c *conn) date() (cluster.Millis, error) {
+	told, err := c.do("TIME")
+	if err != nil || len(told.Items) != 2 {
+		return 0, cmp.Or(err, resp.ErrMalformed)
+	}
+	return cluster.Millis(number(string(told.Items[0].Text))*1000 + number(string(told.Items[1].Text))/1000), nil
 }
 
 // loadNextBase empties the server, which serves nobody yet.
@@ -239,13 +272,13 @@ func (o *Outflow) loadNextBase(ctx context.Context, why error) error {
 	}
 	folder := base.folder
 	o.Options.Tell(fmt.Sprintf("Loading the base %s.", folder))
-	evicted, err := o.evicted()
+	evicted, err := o.server.evicted()
 	if err != nil {
 		return err
 	}
-	o.at, o.batch = outPosition{Run: o.at.Run, Evicted: evicted}, outBatch{}
+	o.at, o.batch = outPosition{Run: o.at.Run, Load: rand.Uint64(), Evicted: evicted}, outBatch{}
 	o.batch.run(0, "flushall", []byte("async"))
-	err = backup.EachEntry(ctx, folder, base.Manifest, 0, o.Options, base.Redating(last.Leads, func(e command.Entry) error {
+	err = backup.EachEntry(ctx, folder, base.Manifest, 0, o.Options, base.Redating(last.Leads.Lenient(), func(e command.Entry) error {
 		if err := o.batch.addEntry(&e); err != nil {
 			return err
 		}
@@ -254,7 +287,7 @@ func (o *Outflow) loadNextBase(ctx context.Context, why error) error {
 	if err != nil {
 		return err
 	}
-	o.at.Bookmark = base.Bookmark(folder, last.Leads)
+	o.at.Bookmark = base.Bookmark(folder, last.Leads.Lenient())
 	return o.commit()
 }
 
@@ -281,21 +314,17 @@ func (o *Outflow) applySegments(ctx context.Context) error {
 	return failure()
 }
 
-// checkClocks fails with errNeedsBase if the server's keys have their lifetimes by a clock of the cluster that has since been set right.
+// checkClocks fails with errNeedsBase if the server's keys have their lifetimes by a tie to the cluster's clock that no longer holds.
 func (o *Outflow) checkClocks(ctx context.Context) error {
 	last, err := lastHeader(ctx, o.From, o.Options)
-	if err != nil || last.By(o.at.Leads).Latest == last.Latest {
+	if err != nil {
 		return err
 	}
-	told, err := o.server.do("TIME")
-	if err != nil || len(told.Items) == 0 {
-		return cmp.Or(err, resp.ErrMalformed)
+	now, err := o.server.date()
+	if err != nil || !hasDrifted(last, o.at.Leads, now, now) {
+		return err
 	}
-	now := cluster.Millis(number(string(told.Items[0].Text)) * 1000)
-	if !hasDrifted(last, o.at.Leads, now, now) {
-		return nil
-	}
-	o.Options.Tell("The newest base is loaded again, since the cluster's clocks were wrong when the last was.")
+	o.Options.Tell("The newest base is loaded again, since the cluster's clock has been set right, or has stood still.")
 	o.at.Segment = 0
 	return errNeedsBase
 }
@@ -322,18 +351,28 @@ func (o *Outflow) applySegment(segment *backup.Stretch) error {
 	return o.commit()
 }
 
-// CheckUnevicted follows Connect, and fails if the server has dropped keys for lack of memory.
+// CheckUnevicted follows Connect. It spares a comparison if the server's own count shows that it has dropped keys for lack of memory.
 func (o *Outflow) CheckUnevicted() error {
-	evicted, err := o.evicted()
+	evicted, err := o.server.evicted()
 	if err == nil && evicted > o.at.Evicted {
-		return fmt.Errorf("%s has evicted %d keys: give it more memory, empty it, and export again", o.server.addr, evicted-o.at.Evicted)
+		return fmt.Errorf("%w: %s has evicted %d keys, so give it more memory", ErrDiffers, o.server.addr, evicted-o.at.Evicted)
 	}
 	return err
 }
 
-// Finish follows a Run that has returned nil. It gives the keys their true lifetimes, and deletes the position.
-func (o *Outflow) Finish() error {
-	if err := o.CheckUnevicted(); err != nil {
+// Finish follows a Run that has returned nil. It completes a proof, makes sure that the cut-over is not called off,
+// gives the keys their true lifetimes, and deletes the position.
+func (o *Outflow) Finish(ctx context.Context, proof *Proof) error {
+	if o.at.ComparedIn != proof.process {
+		if err := cmp.Or(proof.complete(ctx), proof.checkUnevicted()); err != nil {
+			return err
+		}
+		o.at.ComparedIn, o.at.Evicted = proof.process, proof.evicted
+		if err := o.commit(); err != nil {
+			return err
+		}
+	}
+	if err := backup.Patiently(ctx, o.Options, func() error { return feed.TakeOver(ctx, o.From, 0) }); err != nil {
 		return err
 	}
 	databases, err := o.server.databases()
@@ -344,6 +383,9 @@ func (o *Outflow) Finish() error {
 		if err := o.bringBackIn(db); err != nil {
 			return fmt.Errorf("set the lifetimes in database %d: %w", db, err)
 		}
+	}
+	if err := proof.checkUnevicted(); err != nil {
+		return err
 	}
 	if _, err := o.server.do("SELECT", "0"); err != nil {
 		return err
@@ -356,7 +398,7 @@ func (o *Outflow) bringBackIn(db command.DB) error {
 	_, err := o.server.do("SELECT", strconv.Itoa(int(db)))
 	for cursor := ""; cursor != "0" && err == nil; {
 		var next resp.Value
-		next, err = o.server.do("EVAL", bringBack, "0", cmp.Or(cursor, "0"), strconv.FormatUint(codec.Flag(o.at.TimedFields), 10))
+		next, err = o.server.do("EVAL", bringBack, "0", cmp.Or(cursor, "0"), flagOf(o.at.TimedFields))
 		cursor = string(next.Text)
 	}
 	return err

@@ -17,6 +17,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 	"github.com/spotkv/spotkv/internal/redis/rdb/rdbtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -255,7 +256,7 @@ func (r *run) awaitNews(text string) {
 func (r *run) awaitKey(name string) {
 	r.b.t.Helper()
 	r.await("the key "+name, func() bool {
-		v, _ := r.b.ask(r.b.t.Context(), cluster.Point(cluster.Hash([]byte(name))), false, command.Words("exists", name))
+		v, _ := r.b.ask(r.b.t.Context(), cluster.Point(cluster.Hash([]byte(name))), false, ingest.Timeless(command.Words("exists", name)))
 		return v.Int == 1
 	})
 }

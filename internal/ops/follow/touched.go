@@ -32,6 +32,8 @@ type tracking struct {
 	*subscription
 	// swaps is its count of SWAPDB, which changes keys without a word.
 	swaps string
+	// paddings has the keys of BITFIELD commands that may have failed.
+	paddings *paddings
 	// ended is closed once failure is set.
 	ended   chan struct{}
 	failure error
@@ -46,6 +48,9 @@ func (c *comparison) track(ctx context.Context) error {
 	var all []*tracking
 	for _, conn := range conns {
 		t, err := startTracking(conn)
+		if err == nil {
+			t.paddings, err = c.watchPaddings(ctx, t)
+		}
 		if err != nil && !errors.Is(err, errLink) {
 			c.to.tellf("Writes will stop for as long as it takes to compare every key, since %s does not tell which of them change: %v", conn.addr, err)
 			return nil
@@ -73,7 +78,7 @@ func copiesIn(p *plan) (copies []uint64) {
 }
 
 func startTracking(c *conn) (*tracking, error) {
-	swaps, err := c.swaps()
+	swaps, err := c.calls("swapdb")
 	if err != nil {
 		return nil, err
 	}
@@ -96,9 +101,10 @@ func startTracking(c *conn) (*tracking, error) {
 	return t, nil
 }
 
-func (c *conn) swaps() (string, error) {
+// calls returns how often the server has run a command, in its own words. That is empty for never.
+func (c *conn) calls(name string) (string, error) {
 	stats, err := c.info("commandstats")
-	calls, _, _ := strings.Cut(stats["cmdstat_swapdb"], ",")
+	calls, _, _ := strings.Cut(stats["cmdstat_"+name], ",")
 	return calls, err
 }
 
@@ -143,11 +149,14 @@ func (t *tracking) confirm(ctx context.Context, master *conn) error {
 	if err != nil {
 		return err
 	}
-	swaps, err := master.swaps()
+	swaps, err := master.calls("swapdb")
 	if err == nil && swaps != t.swaps {
 		err = fmt.Errorf("%s has swapped databases, or reset its statistics", t.addr)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return t.paddings.confirm(ctx, master)
 }
 
 // confirmTracked fails unless the tracking has every key that has changed on either side.
@@ -252,7 +261,7 @@ func (c *comparison) narrow(ctx context.Context) error {
 // settleLargeKeys compares those in pages. One that is written meanwhile may seem to differ, or not to, and is looked at again anyway.
 func (c *comparison) settleLargeKeys(ctx context.Context) error {
 	for k, d := range c.inexact {
-		if d.kind == command.StreamEntry {
+		if d.kind == command.StreamEntry || d.kind == command.StringEntry {
 			continue
 		}
 		same, err := c.compareMembers(ctx, k)

@@ -70,3 +70,39 @@ func TestAStreamsGroupsAreComparedThoughNoMasterNamesThem(t *testing.T) {
 		t.Errorf("got %v, want one consumer", consumers)
 	}
 }
+
+func TestAStringThatAFailedBitfieldPadsIsCopiedAnew(t *testing.T) {
+	const padding = "bitfield bits overflow fail incrby u2 800 9"
+	for name, c := range map[string]struct{ before, after []string }{
+		"by a client":            {[]string{"bitfield other get u2 0"}, []string{"set long " + strings.Repeat("x", 200_000), padding}},
+		"by a script":            {[]string{"bitfield other get u2 0"}, []string{"eval return(redis.call('" + strings.ReplaceAll(padding, " ", "','") + "')) 0"}},
+		"before the cut-over":    {[]string{padding}, []string{"ping"}},
+		"where none is watched":  {[]string{"bitfield other get u2 0", "acl setuser default -monitor"}, []string{padding}},
+		"the first ever is late": {[]string{"ping"}, []string{padding}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, _, source := followedServer(t)
+			source.do(append([]string{"set bits x"}, c.before...)...)
+			err := b.cutOverAfter(source, c.after...)
+			if name == "the first ever is late" {
+				wantError(t, err, "has begun to run BITFIELD")
+				err = b.cutOverAfter(source, "ping")
+			}
+			must(t, err)
+			b.want("strlen bits", ":101")
+		})
+	}
+}
+
+func TestTheKeyOfAMonitoredBitfieldIsReadAsItWasSent(t *testing.T) {
+	for line, want := range map[string]string{
+		`+1.5 [0 lua] "bitfield" "a \"b\"\xff\n\\" "OVERFLOW" "FAIL"`: "a \"b\"\xff\n\\",
+		`+1.5 [3 [::1]:5] "BITFIELD" "k" "get"`:                       "k",
+		`+1.5 [0 lua] "set" "bitfield" "k"`:                           "",
+	} {
+		name, argument := monitored([]byte(line))
+		if got := map[bool]string{true: argument}[name == "bitfield"]; got != want {
+			t.Errorf("%s names %q", line, got)
+		}
+	}
+}
