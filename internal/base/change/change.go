@@ -83,6 +83,18 @@ func MarkOf(encoded []byte) Mark {
 	return c.Mark()
 }
 
+// WithoutLead takes the start of an encoded change, with at least its header, and returns that as it would be below cluster format 9.
+func WithoutLead(start []byte) []byte {
+	r := codec.NewReader(start)
+	c, flags := readNumbers(&r), r.Uint()
+	if flags&withLead == 0 {
+		return start
+	}
+	r.Int()
+	header := codec.AppendUints(nil, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), flags&^withLead)
+	return append(header, r.Take(uint64(r.Len()))...)
+}
+
 func readNumbers(r *codec.Reader) Change {
 	return Change{Shard: cluster.ShardID(r.Uint()), Number: r.Uint(), Index: r.Uint(), Date: cluster.Millis(r.Uint())}
 }

@@ -21,6 +21,8 @@ type Fetch struct {
 	After, Shipped uint64
 	// Seen, unless it is zero, is the latest change that the shipper has had from the shard. Release 0.10 ignores it.
 	Seen Mark
+	// Old means that the shipper is of that release, and would misread a change's Lead. Encode takes no notice of it.
+	Old bool
 }
 
 // IsFetch reports whether a request's body is a Fetch.
@@ -35,7 +37,8 @@ func (f Fetch) Encode() []byte {
 func DecodeFetch(body []byte) Fetch {
 	r := codec.NewReader(body[1:])
 	f := Fetch{Feed: FeedID(r.Uint()), Shard: cluster.ShardID(r.Uint()), After: r.Uint(), Shipped: r.Uint()}
-	if r.More() {
+	f.Old = !r.More()
+	if !f.Old {
 		f.Seen = Mark{Number: r.Uint(), Sum: r.Uint()}
 	}
 	if r.Err() != nil {

@@ -186,8 +186,7 @@ func (r *FeedReading) checkCanCome(ctx context.Context, chain *feed.Chain) error
 func (r *FeedReading) pass(segment *feed.Segment, digest string) (*Stretch, error) {
 	at := &r.From
 	if segment.Leads != nil && (at.Leads == nil || (r.Present && segment.Number > r.Written)) {
-		step, _ := at.Leads.StepsTo(segment.Leads)
-		at.Through, at.Leads = at.Through+step, segment.Leads
+		at.Leads = segment.Leads
 	}
 	stretch := &Stretch{Segment: feed.Segment{Header: *segment.By(at.Leads), Steps: segment.Steps}, base: r.Base}
 	for _, step := range segment.Steps {
@@ -206,15 +205,13 @@ func (r *FeedReading) pass(segment *feed.Segment, digest string) (*Stretch, erro
 	return stretch, nil
 }
 
-// redate spells a change's dates by some leads.
+// redate spells a change's own date and its expiries by some leads.
 func redate(c *change.Change, leads *clock.Leads) (err error) {
+	c.Date = leads.Spell(c.Shard, clock.Reading{Date: c.Date, Lead: c.Lead, HasLead: c.HasLead})
 	lead, known := leads.Of(c.Shard)
-	if !known || !c.HasLead || lead == c.Lead {
-		return nil
+	if known && c.HasLead && lead != c.Lead {
+		c.Records, err = command.RedatedRecords(c, lead-c.Lead)
 	}
-	c.Records, err = command.RedatedRecords(c, lead-c.Lead)
-	c.Date += lead - c.Lead
-	c.Lead = lead
 	return err
 }
 

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -243,4 +244,54 @@ func TestAFollowerThatHasItsBaseNeedsNoneToTakeOver(t *testing.T) {
 		check(t, err)
 		s.want(t, contentsOf(t, o.shard), true)
 	})
+}
+
+// The running time stands still while a whole cell reboots, so the lead rises though no wall clock is wrong.
+func TestARebootMovesNoDateOfThePast(t *testing.T) {
+	o := newOrigin(t, 18)
+	o.base()
+	o.do("set order paid")
+	o.ship(feed.Header{})
+	before := time.UnixMilli(int64(originTime) + int64(o.serial))
+	o.shard.Lead = hour
+	o.do("set order spoilt")
+	o.ship(feed.Header{})
+	moment, err := backup.FindMoment(t.Context(), o.place, before, twoAtOnce)
+	check(t, err)
+	if got := restored(t, moment)[feedtest.Name{Hash: cluster.Hash([]byte("order")), Name: "order"}]; !strings.Contains(fmt.Sprint(got), "paid") {
+		t.Errorf("before the reboot the order was %v", got)
+	}
+}
+
+func TestAShortRebootOfTheFirstRegionShortensNoLifetimeInTheSecond(t *testing.T) {
+	const downtime cluster.Millis = 3000
+	o := newOrigin(t, 19)
+	s := newSecond(o)
+	s.Intercept = nil
+	o.base()
+	o.run(1)
+	synctest.Test(t, s.followFor)
+	o.shard.Lead = downtime
+	o.do("set lock ann px 2000")
+	o.ship(feed.Header{End: true})
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(downtime.Sub(0))
+		_, err := s.cutOver(t, false)
+		check(t, err)
+		shard := s.Shard(s.Map().ShardOf(cluster.Hash([]byte("lock"))))
+		ends, err := command.Reply(shard.Evaluate(originTime, false, command.Body(command.Words("pexpiretime", "lock"))))
+		if check(t, err); cluster.Millis(ends.Int) != originTime+downtime+2000 {
+			t.Errorf("the lock lasts for %d ms", cluster.Millis(ends.Int)-originTime-downtime)
+		}
+	})
+}
+
+func TestClocksThatAreBehindWhenAClusterIsLostShortenNoLifetime(t *testing.T) {
+	o := newOrigin(t, 20)
+	o.base()
+	o.run(1)
+	o.runWithLead(-hour)
+	moment, err := backup.LatestMoment(t.Context(), o.place, twoAtOnce)
+	check(t, err)
+	wantSame(t, restored(t, moment), contentsOf(t, o.shard))
 }

@@ -48,6 +48,7 @@ type origin struct {
 	index  uint64
 	// serial is that of its last segment. Its shard's Lead stands for a step of its wall clocks.
 	serial, gapIn uint64
+	epochs        clock.Epochs
 }
 
 var originSpec = cluster.Spec{ID: 7, Shards: 4, Cells: 1}
@@ -55,7 +56,7 @@ var originSpec = cluster.Spec{ID: 7, Shards: 4, Cells: 1}
 const originTime cluster.Millis = 946_684_800_000
 
 func newOrigin(t testing.TB, seed uint64) *origin {
-	o := &origin{TB: t, place: backup.Dir(t.TempDir()), shard: commandtest.NewShard(cluster.AllHashes), random: rand.New(rand.NewPCG(seed, 0))}
+	o := &origin{TB: t, place: backup.Dir(t.TempDir()), epochs: clock.Epochs{{}}, shard: commandtest.NewShard(cluster.AllHashes), random: rand.New(rand.NewPCG(seed, 0))}
 	o.shard.Fed = func(records []byte) {
 		o.index++
 		o.steps = append(o.steps, feed.Step{{Index: o.index, Date: originTime + o.shard.Lead, Lead: o.shard.Lead, HasLead: true, Records: records}})
@@ -105,7 +106,8 @@ func (o *origin) ship(h feed.Header) {
 }
 
 func (o *origin) leads() *clock.Leads {
-	return &clock.Leads{Shards: originSpec.Shards, Cells: []cluster.Millis{o.shard.Lead}}
+	o.epochs = o.epochs.With(clock.Reading{Date: originTime + cluster.Millis(o.serial) + o.shard.Lead, Lead: o.shard.Lead, HasLead: true})
+	return &clock.Leads{Shards: originSpec.Shards, Cells: []cluster.Millis{o.shard.Lead}, Epochs: []clock.Epochs{o.epochs}}
 }
 
 // base takes one that has some of the next segment's changes.
@@ -119,7 +121,7 @@ func (o *origin) base() {
 		return err
 	}))
 	now := originTime + o.shard.Lead
-	tie := &backup.Tie{Digest: o.chain.Digest(), Rank: o.serial, Started: now, Finished: now, Leads: o.leads()}
+	tie := &backup.Tie{Digest: o.chain.Digest(), Rank: o.serial, Started: now, Finished: now, Leads: o.leads(), LastLeads: o.leads()}
 	backup.AddBase(o.TB, o.place, originSpec, o.chain.Next()-1, o.index, tie, entries)
 }
 

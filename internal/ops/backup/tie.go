@@ -19,8 +19,9 @@ type Tie struct {
 	// The base has every write that was acknowledged before Started, and none that was made after Finished.
 	Started  cluster.Millis `json:"started_ms"`
 	Finished cluster.Millis `json:"finished_ms"`
-	// Leads are those by which the base has every date, also in its files.
-	Leads *clock.Leads `json:"leads,omitempty"`
+	// Leads are those by which the base has Started, and every date in its files. LastLeads are those of Finished.
+	Leads     *clock.Leads `json:"leads,omitempty"`
+	LastLeads *clock.Leads `json:"last_leads,omitempty"`
 }
 
 // tying is what a base knows of its Tie while it is written.
@@ -80,7 +81,7 @@ func (o *Options) finishTie(ctx context.Context, m *Manifest) error {
 		return err
 	}
 	m.Segment, m.Tie = o.tying.segment, new(o.tying.tie)
-	m.Tie.Finished = now.By(m.Tie.Leads).Latest()
+	m.Tie.Finished, m.Tie.LastLeads = now.Latest(), now.Leads()
 	return nil
 }
 
@@ -93,8 +94,8 @@ func (m *Manifest) Tied() Tie {
 }
 
 func (m *Manifest) finishedBy(leads *clock.Leads) cluster.Millis {
-	_, step := m.Tied().Leads.StepsTo(leads)
-	return m.Tied().Finished + step
+	_, finished := m.Tied().LastLeads.Respell(m.Tied().Finished, leads)
+	return finished
 }
 
 // isBaseIn reports whether a manifest, which may be nil, is that of a base of the feed which a place now has.
@@ -125,8 +126,8 @@ func (o *Options) isBaseIn(ctx context.Context, place Storage, m *Manifest) (isB
 // Bookmark returns the position after a base, which is in some folder, for a reading that spells its dates by some leads.
 func (m *Manifest) Bookmark(folder Storage, leads *clock.Leads) Bookmark {
 	tie := m.Tied()
-	step, _ := tie.Leads.StepsTo(leads)
-	return Bookmark{Segment: m.Segment + 1, Digest: tie.Digest, Base: FolderName(folder), Through: tie.Started + step, Leads: leads}
+	started, _ := tie.Leads.Respell(tie.Started, leads)
+	return Bookmark{Segment: m.Segment + 1, Digest: tie.Digest, Base: FolderName(folder), Through: started, Leads: leads}
 }
 
 // Redating returns a visit of a base's entries that first spells their dates by some leads.

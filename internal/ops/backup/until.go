@@ -44,6 +44,9 @@ func FindMoment(ctx context.Context, place Storage, at time.Time, o Options) (*M
 		return nil, fmt.Errorf("the feed reaches only %s. Name that time or an earlier one, or pass --until latest", feed.Date(last.Through))
 	}
 	m.last = last
+	if _, fall := last.Leads.StepsTo(last.Leads.Lenient()); fall.Sub(0) >= time.Second {
+		o.tell("The cluster's clocks were lately set back by %v. Earlier times count by its clock as it is since, as `spotkv changes` shows them.", fall.Sub(0))
+	}
 	var earliest cluster.Millis
 	m.Base, m.Folder, err = o.newestBase(ctx, place, func(base *Manifest) bool {
 		earliest = base.finishedBy(last.Leads)
@@ -202,7 +205,7 @@ func (m *Moment) write(ctx context.Context, to Storage, purpose string, o *Optio
 func (m *Moment) replayShard(ctx context.Context, shard cluster.ShardID, records *shardSpool, o *Options) (*command.Replay, error) {
 	replay := command.NewReplay()
 	add := func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) }
-	err := o.read(ctx, m.Folder, m.Base.part(shard), m.Base.Redating(m.last.Leads, add))
+	err := o.read(ctx, m.Folder, m.Base.part(shard), m.Base.Redating(m.last.Leads.Lenient(), add))
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +247,7 @@ func (c *cutter) readFeed(ctx context.Context, o *Options) error {
 	if c.undo != nil {
 		written = max(written, c.undo.last)
 	}
-	at := c.Base.Bookmark(c.Folder, c.last.Leads)
+	at := c.Base.Bookmark(c.Folder, c.last.Leads.Lenient())
 	stretches, failure := FeedReading{Place: c.place, From: at, Base: c.Base, Written: written, Options: *o}.Start(ctx)
 	c.past = at.Segment > c.last.Number
 	for next := at.Segment; next <= written && (!c.past || c.undo != nil); next++ {

@@ -1,7 +1,7 @@
 // Package clock is how tools tell the time: by the cluster's clock, and never by their own.
 //
 // A cluster's date is its running time plus a lead. When its wall clocks are stepped, the lead changes and the running time does not.
-// So a date that is stored goes with its lead, and is converted before it is compared with a later one.
+// So a date that is stored goes with its lead. An expiry is converted to the present lead, and a date of the past as epochs.go says.
 // Each founded cell has a running time and a lead of its own. journal/the-feeds-clock.md has the reasons.
 package clock
 
@@ -17,6 +17,8 @@ type Leads struct {
 	// Shards is the cluster's founding count.
 	Shards uint32           `json:"shards"`
 	Cells  []cluster.Millis `json:"cells"`
+	// Epochs has each cell's, as far as a shipper has seen them. It is nil while no lead has changed.
+	Epochs []Epochs `json:"epochs,omitempty"`
 }
 
 func cellOf(shard cluster.ShardID, shards uint32, cells int) cluster.CellID {
@@ -31,7 +33,7 @@ func (l *Leads) Of(shard cluster.ShardID) (lead cluster.Millis, known bool) {
 	return l.Cells[cellOf(shard, l.Shards, len(l.Cells))], true
 }
 
-// StepTo returns what to add to one of a shard's dates to have it by other leads.
+// StepTo returns what to add to one of a shard's expiries to have it by other leads.
 func (l *Leads) StepTo(to *Leads, shard cluster.ShardID) cluster.Millis {
 	from, known := l.Of(shard)
 	lead, alsoKnown := to.Of(shard)
@@ -53,6 +55,35 @@ func (l *Leads) StepsTo(to *Leads) (least, most cluster.Millis) {
 	return slices.Min(steps), slices.Max(steps)
 }
 
+// EpochsOf returns those of a shard's cell. The leads must be known.
+func (l *Leads) EpochsOf(shard cluster.ShardID) Epochs {
+	cell := cellOf(shard, l.Shards, len(l.Cells))
+	if int(cell) < len(l.Epochs) && len(l.Epochs[cell]) > 0 {
+		return l.Epochs[cell]
+	}
+	return Epochs{{Lead: l.Cells[cell]}}
+}
+
+// Spell returns the date that a shard's reading should have had.
+func (l *Leads) Spell(shard cluster.ShardID, r Reading) cluster.Millis {
+	if _, known := l.Of(shard); !known {
+		return r.Date
+	}
+	return l.EpochsOf(shard).Spell(r)
+}
+
+// Respell returns the least and the most that a date by these leads may be by others, in any cell.
+func (l *Leads) Respell(date cluster.Millis, by *Leads) (least, most cluster.Millis) {
+	if l == nil || len(l.Cells) == 0 || l == by {
+		return date, date
+	}
+	dates := make([]cluster.Millis, len(l.Cells))
+	for cell, lead := range l.Cells {
+		dates[cell] = by.Spell(cluster.ShardID(cell), Reading{Date: date, Lead: lead, HasLead: true})
+	}
+	return slices.Min(dates), slices.Max(dates)
+}
+
 // Reading is a date in one cell.
 type Reading struct {
 	Date cluster.Millis
@@ -61,7 +92,7 @@ type Reading struct {
 	HasLead bool
 }
 
-// By returns the date as a later reading in the same cell would spell it.
+// By returns the date by the lead of another reading in the same cell, so that the two compare as their running times do.
 func (r Reading) By(later Reading) cluster.Millis {
 	if !r.HasLead || !later.HasLead {
 		return r.Date

@@ -48,7 +48,7 @@ type Header struct {
 	Through, Latest cluster.Millis
 	// Leads are those by which the header has its dates. Like Serial and Marks, they are written from cluster format 9 on.
 	Leads *clock.Leads `cbor:",omitempty"`
-	// Serial rises from segment to segment, and is at least the date. So it also rises from one feed to its successor.
+	// Serial rises from segment to segment, from the date at which the feed began, and no faster than time. So it also rises from one feed to its successor.
 	Serial uint64 `cbor:",omitempty"`
 	// Cursors has where some shards are after this segment: those whose steps do not show that.
 	// CursorsIn names the latest segment that has them all.
@@ -74,13 +74,12 @@ func (h *Header) By(leads *clock.Leads) *Header {
 	if h.Leads == nil || leads == nil {
 		return &moved
 	}
-	least, most := h.Leads.StepsTo(leads)
 	moved.Leads, moved.Gaps = leads, slices.Clone(h.Gaps)
-	moved.Through += least
-	moved.Latest += most
-	for i := range moved.Gaps {
-		moved.Gaps[i].Since += least
-		moved.Gaps[i].Until += most
+	moved.Through, _ = h.Leads.Respell(h.Through, leads)
+	_, moved.Latest = h.Leads.Respell(h.Latest, leads)
+	for i, gap := range h.Gaps {
+		moved.Gaps[i].Since, _ = h.Leads.Respell(gap.Since, leads)
+		_, moved.Gaps[i].Until = h.Leads.Respell(gap.Until, leads)
 	}
 	return &moved
 }

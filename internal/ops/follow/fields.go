@@ -16,7 +16,7 @@ import (
 func (c *comparison) compareInPages(ctx context.Context) error {
 	var keys []key
 	for k, d := range c.inexact {
-		if d.kind != command.StreamEntry && d.kind != command.SortedSetEntry {
+		if d.kind != command.StreamEntry && d.kind != command.SortedSetEntry && d.kind != command.StringEntry {
 			keys = append(keys, k)
 		}
 	}

@@ -106,14 +106,17 @@ func readSegments(ctx context.Context, place backup.Storage, from backup.Bookmar
 }
 
 // mostDrift is how far a follower lets all lifetimes be off before it loads a base again.
-const mostDrift = 10 * time.Second
+const mostDrift = expirySlack * time.Millisecond
 
-// hasDrifted reports whether a follower has tied itself to its source while a wall clock was wrong.
+// hasDrifted reports whether the tie between a follower's running time and its source's no longer holds.
 //
-// It spells the source's dates by the leads of that moment, and its own too, so that a later step of either side's clocks changes
-// no lifetime. But if that step has set a clock right, the present dates fit each other, and those spellings do not.
+// A follower reads its source's expiries by the leads of one moment, and spells its own by those of the same moment. So a later step of
+// either side's clocks changes no lifetime. But a step may have set a clock right, or a running time may have stood still in a reboot.
+// The present dates then fit each other better than the tied ones. In doubt, lifetimes had better be too long than too short.
 // The target's date is now by its present leads, and tied by the earlier ones.
 func hasDrifted(last *feed.Header, leads *clock.Leads, now, tied cluster.Millis) bool {
-	lag, tiedLag := now.Sub(last.Latest), tied.Sub(last.By(leads).Latest)
-	return (lag-tiedLag).Abs() > mostDrift && lag.Abs() < tiedLag.Abs()/2
+	least, most := last.Leads.StepsTo(leads)
+	lag := now.Sub(last.Latest)
+	tooShort, tooLong := tied.Sub(last.Latest+least), tied.Sub(last.Latest+most)
+	return (tooShort-lag > mostDrift && lag.Abs() < tooShort.Abs()) || (lag-tooLong > mostDrift && lag.Abs() < tooLong.Abs()/2)
 }

@@ -34,8 +34,8 @@ const (
 	ofSaves
 )
 
-// errDrifted means that the cluster's keys have their lifetimes by a wall clock that has since been set right.
-var errDrifted = errors.New("a region's clocks were wrong when the base was loaded")
+// errDrifted means that the cluster's keys have their lifetimes by a tie between the two running times that no longer holds.
+var errDrifted = errors.New("a region's clock has been set right, or has stood still")
 
 // errRebuilt means that a shard may have lost changes that it had taken.
 var errRebuilt = errors.New("`spotkv recover` has rebuilt a shard, or one has started from disks that may be snapshots")
@@ -321,7 +321,7 @@ func (r *Region) keepAlive(ctx context.Context) (err error) {
 	return err
 }
 
-// checkClocks fails with errDrifted if a plan has tied the two clusters' running times by a wrong clock.
+// checkClocks fails with errDrifted if a plan's tie between the two clusters' running times no longer holds.
 func (r *Region) checkClocks(ctx context.Context, p *feedPlan) error {
 	if p.Segment == 0 {
 		return nil

@@ -48,7 +48,7 @@ func (l *Leader) continueFetch(q *request) {
 			page.Prepared = append(page.Prepared, txn.ID)
 		}
 	}
-	t := &fetchTask{leader: l, request: *q, page: page, first: after + 1, last: f.Last, awaited: l.savedForFeed()}
+	t := &fetchTask{leader: l, request: *q, page: page, first: after + 1, last: f.Last, awaited: l.savedForFeed(), old: asked.Old}
 	fresh, isFresh := s.freshFrom(after + 1)
 	if !isFresh {
 		s.offload(&l.jobs, t, eval.Light)
@@ -74,6 +74,8 @@ type fetchTask struct {
 	page        change.Page
 	first, last uint64
 	awaited     uint64
+	// old is that of the fetch.
+	old bool
 	// pieces are those of count changes, and size sums them.
 	pieces      [][]byte
 	count, size int
@@ -91,6 +93,9 @@ func (t *fetchTask) add(row ...[]byte) bool {
 		return false
 	}
 	_, start := splitFeedRow(row[0])
+	if t.old {
+		start = change.WithoutLead(start)
+	}
 	t.pieces = append(append(t.pieces, start), row[1:]...)
 	t.lastMark = change.MarkOf(start)
 	t.count++

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -114,13 +115,7 @@ func (r *Reader) resume(ctx context.Context) error {
 	if err := r.at.Check(ctx, r.Place, r.options()); err != nil {
 		return r.explain(ctx, err)
 	}
-	if r.last.Leads != nil {
-		step, _ := r.at.Leads.StepsTo(r.last.Leads)
-		if r.at.Since != 0 {
-			r.at.Since += step
-		}
-		r.at.Through, r.at.Leads = r.at.Through+step, r.last.Leads
-	}
+	r.at.Leads = cmp.Or(r.last.Leads, r.at.Leads)
 	return nil
 }
 

@@ -11,13 +11,32 @@ import (
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
-// This file dates the segments. Each date is kept with its lead, and is spelt by the latest reading when it is used.
+// This file dates the segments. Each date is kept with its lead, and is spelt by the epochs of its cell when it is used.
 
 // cellClock is the latest reading of a founded cell's clock. Its Date is zero until there is one.
 type cellClock struct {
 	clock.Reading
 	// asked is a now from before the reading was taken.
 	asked time.Duration
+	// epochs go on from those of the last segment. They are empty below cluster format 9.
+	epochs clock.Epochs
+}
+
+func (c *cellClock) spell(r clock.Reading) cluster.Millis {
+	if len(c.epochs) == 0 {
+		return r.Date
+	}
+	return c.epochs.Spell(r)
+}
+
+// resumeEpochs takes the last stored segment's.
+func (s *Sequencer) resumeEpochs() {
+	for cell := range s.cells {
+		lead, known := s.last.Leads.Of(cluster.ShardID(cell))
+		if known {
+			s.cells[cell].epochs = s.last.Leads.EpochsOf(cluster.ShardID(cell)).With(clock.Reading{Date: s.last.Latest, Lead: lead, HasLead: true})
+		}
+	}
 }
 
 // latest returns a date that the cell has not passed, or zero.
@@ -40,16 +59,17 @@ func (s *Sequencer) SetClock(cell cluster.CellID, reading clock.Reading, asked t
 	if asked < c.asked {
 		return
 	}
-	step := s.spell(cell).By(reading) - s.spell(cell).Date
+	step := s.present(cell).By(reading) - s.present(cell).Date
 	for i := range s.gaps {
 		s.gaps[i].Since += min(step, 0)
 		s.gaps[i].Until += max(step, 0)
 	}
 	c.Reading, c.asked = reading, asked
+	c.epochs = c.epochs.With(reading)
 }
 
-// spell returns a reading with the lead by which a cell's dates are now spelt. Until its clock is read, that is the last segment's.
-func (s *Sequencer) spell(cell cluster.CellID) clock.Reading {
+// present returns a reading with a cell's present lead. Until its clock is read, that is the last segment's.
+func (s *Sequencer) present(cell cluster.CellID) clock.Reading {
 	if s.cells[cell].Date != 0 {
 		return s.cells[cell].Reading
 	}
@@ -72,17 +92,17 @@ func (s *Sequencer) catchUp(sh *shard, last *change.Change, after clock.Reading)
 
 // wholeUntil returns the date before which all that a shard has acknowledged has been released.
 func (s *Sequencer) wholeUntil(sh *shard) cluster.Millis {
-	now := s.spell(s.spec.FoundedIn(sh.id))
-	until := sh.through.By(now)
+	cell := s.cellOf(sh)
+	until := cell.spell(sh.through)
 	for _, it := range sh.queue {
 		if it.kind == waiting {
-			until = min(until, readingOf(&it.Change).By(now))
+			until = min(until, cell.spell(readingOf(&it.Change)))
 			break
 		}
 	}
 	lead, known := s.last.Leads.Of(sh.id)
-	promised := clock.Reading{Date: s.last.Through, Lead: lead, HasLead: known}.By(now)
-	if now.Date != 0 && promised > now.Date { // a shipper of release 0.10 has dated its segments by its own clock
+	promised := cell.spell(clock.Reading{Date: s.last.Through, Lead: lead, HasLead: known})
+	if cell.Date != 0 && promised > cell.Date { // a shipper of release 0.10 has dated its segments by its own clock
 		return until
 	}
 	return max(until, promised)
@@ -93,18 +113,23 @@ func (s *Sequencer) date(h *feed.Header, now time.Duration) {
 	spelling := clock.Time{Shards: s.spec.Shards}
 	var running cluster.Millis
 	for cell := range s.cells {
-		reading := s.spell(cluster.CellID(cell))
+		reading := s.present(cluster.CellID(cell))
 		spelling.Cells = append(spelling.Cells, reading)
 		h.Latest = max(h.Latest, s.cells[cell].latest(now))
 		running = max(running, reading.Date-reading.Lead)
 	}
 	h.Leads = spelling.Leads()
+	if h.Leads != nil && slices.ContainsFunc(s.cells, func(c cellClock) bool { return len(c.epochs) > 1 }) {
+		for cell := range s.cells {
+			h.Leads.Epochs = append(h.Leads.Epochs, s.cells[cell].epochs)
+		}
+	}
 	if !s.knowsTime() {
 		h.Latest = max(h.Latest, s.last.By(h.Leads).Latest)
 	}
 	for _, step := range s.steps {
 		for i := range step {
-			h.Latest = max(h.Latest, readingOf(&step[i]).By(spelling.Of(step[i].Shard)))
+			h.Latest = max(h.Latest, h.Leads.Spell(step[i].Shard, readingOf(&step[i])))
 		}
 	}
 	for _, gap := range h.Gaps {
@@ -123,6 +148,17 @@ func (s *Sequencer) date(h *feed.Header, now time.Duration) {
 		}
 	}
 	if h.Leads != nil || s.last.Serial != 0 {
-		h.Serial = max(s.last.Serial+1, uint64(spelling.Latest()), uint64(running))
+		h.Serial = s.nextSerial(h, max(spelling.Latest(), running))
 	}
+}
+
+// nextSerial begins at the date, and rises as the running time does. So wall clocks that are ahead for a while leave no trace in it,
+// and a feed that begins later has higher ones.
+func (s *Sequencer) nextSerial(h *feed.Header, date cluster.Millis) uint64 {
+	if s.last.Serial == 0 {
+		return uint64(date)
+	}
+	_, step := s.last.Leads.StepsTo(h.Leads)
+	elapsed := max(h.Latest-step-s.last.Latest, 0)
+	return max(s.last.Serial+1, min(s.last.Serial+uint64(elapsed), uint64(date)))
 }

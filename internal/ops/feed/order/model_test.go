@@ -242,8 +242,8 @@ func (m *model) check(segment *feed.Segment) {
 		m.ahead += len(c.Ahead)
 	}
 	through := m.through
-	m.through = segment.Through - segment.Leads.Cells[0]
-	if m.through < through || m.through > m.now || segment.Serial <= m.serial {
+	m.through = segment.Through - segment.Leads.Cells[0] // which is too early if the lead has risen since
+	if m.through > m.now || segment.Serial <= m.serial || segment.Serial > uint64(m.now)+segment.Number {
 		m.Fatalf("misdated: at %d, a segment through %d follows one through %d, and the serial %d follows %d", m.now, m.through, through, segment.Serial, m.serial)
 	}
 	m.serial = segment.Serial

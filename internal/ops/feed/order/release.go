@@ -135,7 +135,7 @@ func (s *Sequencer) dropPartsInGaps(sh *shard) {
 		}
 		first := t.parts[0]
 		date, gap := readingOf(&first.Change), s.gapsUntil.Of(first.Shard)
-		if date.By(gap) >= gap.Date || date.By(s.spell(s.spec.FoundedIn(first.Shard))) >= sh.reached.By(s.spell(s.spec.FoundedIn(sh.id))) {
+		if date.By(gap) >= gap.Date || date.By(s.present(s.spec.FoundedIn(first.Shard))) >= sh.reached.By(s.present(s.spec.FoundedIn(sh.id))) {
 			return false
 		}
 		s.tear(t, sh)

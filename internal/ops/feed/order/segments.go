@@ -158,6 +158,7 @@ func (s *Sequencer) Resume(ctx context.Context, place feed.Place) (*feed.Chain, 
 		segment, err := chain.Read(ctx, cluster.AllHashes)
 		switch {
 		case errors.Is(err, feed.ErrNotYet) && chain.Next() > last.Number:
+			s.resumeEpochs()
 			return chain, nil
 		case err != nil:
 			return nil, err

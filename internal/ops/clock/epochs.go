@@ -1,0 +1,131 @@
+package clock
+
+import (
+	"slices"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// A lead rises when the wall clocks are stepped forward, and also when the running time has stood still, as in a reboot of a whole cell.
+// Nothing tells the two apart. It falls only when the wall clocks are stepped back, and the dates since some moment then come twice.
+// So a date of the past stays as it was written, unless a fall shows that it, or a later one, was wrong.
+
+const (
+	// sameLead is how far two readings of one lead may differ.
+	sameLead cluster.Millis = 100
+	// Clocks that were behind for over longestDip count as having been set right.
+	longestDip cluster.Millis = 24 * 3_600_000
+	// mostEpochs bounds those that are kept for a cell.
+	mostEpochs = 64
+)
+
+// Epoch is a span of a cell's running time, in which every reading had about one lead.
+type Epoch struct {
+	From cluster.Millis `json:"from"`
+	To   cluster.Millis `json:"to"`
+	Lead cluster.Millis `json:"lead"`
+}
+
+func (e Epoch) has(lead cluster.Millis) bool { return max(lead-e.Lead, e.Lead-lead) <= sameLead }
+
+// distance returns how far a running time lies outside the epoch.
+func (e Epoch) distance(running cluster.Millis) cluster.Millis {
+	return max(e.From-running, running-e.To, 0)
+}
+
+// Epochs are one cell's, the oldest first.
+type Epochs []Epoch
+
+// With returns them after a later reading.
+func (all Epochs) With(r Reading) Epochs {
+	if !r.HasLead {
+		return all
+	}
+	running := r.Date - r.Lead
+	all = slices.Clone(all[max(len(all)-mostEpochs, 0):])
+	if n := len(all); n > 0 && all[n-1].has(r.Lead) {
+		all[n-1].To = running
+		return all
+	}
+	return append(all, Epoch{From: running, To: running, Lead: r.Lead})
+}
+
+// rightLeads returns the lead that each epoch should have had. Those never fall, and the last is taken to be right.
+func (all Epochs) rightLeads() []cluster.Millis {
+	leads := make([]cluster.Millis, len(all))
+	for i, e := range all {
+		leads[i] = e.Lead
+		if i == 0 || i == len(all)-1 {
+			continue
+		}
+		isBrief := e.To-e.From < min(all[i-1].To-all[i-1].From, longestDip)
+		comesBack := slices.ContainsFunc(all[i+1:], func(later Epoch) bool {
+			return later.Lead+sameLead >= leads[i-1] && later.From-e.From < longestDip
+		})
+		if e.Lead < leads[i-1] && comesBack && (isBrief || leads[i-1] != all[i-1].Lead) { // the clocks were behind for a while
+			leads[i] = leads[i-1]
+		}
+	}
+	for i := len(all) - 2; i >= 0; i-- {
+		if leads[i] > leads[i+1]+sameLead { // they were ahead
+			leads[i] = leads[i+1]
+		}
+	}
+	return leads
+}
+
+// Spell returns the date that a reading should have had. The epochs must not be empty.
+func (all Epochs) Spell(r Reading) cluster.Millis {
+	running, last := r.Date-r.Lead, len(all)-1
+	if !r.HasLead || (last == 0 && all[0].has(r.Lead)) {
+		return r.Date
+	}
+	leads := all.rightLeads()
+	// A start from snapshots can take the running time back, so the lead says more than the time does.
+	own := -1
+	for i, e := range all {
+		if e.has(r.Lead) && (own < 0 || e.distance(running) <= all[own].distance(running)) {
+			own = i
+		}
+	}
+	if own >= 0 {
+		return r.Date + leads[own] - all[own].Lead
+	}
+	// No reading was taken with that lead. The right one lies between those of the epochs around it.
+	before := max(slices.IndexFunc(all, func(e Epoch) bool { return e.To >= running }), 0)
+	if running > all[last].To {
+		before = last
+	}
+	after := before
+	if running < all[after].From {
+		before = max(after-1, 0)
+	}
+	return running + min(max(r.Lead, leads[before]), leads[after])
+}
+
+// doubtfulFall returns by how much the lead has lately fallen to where it has never been. Either the clocks were ahead, or they are now behind.
+func (all Epochs) doubtfulFall() cluster.Millis {
+	last := len(all) - 1
+	present := all[last]
+	if present.To-present.From >= longestDip || slices.ContainsFunc(all[:last], func(e Epoch) bool { return e.has(present.Lead) }) {
+		return 0
+	}
+	top := last
+	for top > 0 && all[top-1].Lead > all[top].Lead {
+		top--
+	}
+	return all[top].Lead - present.Lead
+}
+
+// Lenient returns the leads by which a copy of the cluster should get its expiries. In doubt, a lifetime had better be too long than too short.
+func (l *Leads) Lenient() *Leads {
+	if l == nil || l.Epochs == nil {
+		return l
+	}
+	lenient := *l
+	lenient.Cells = slices.Clone(l.Cells)
+	for cell := range lenient.Cells {
+		lenient.Cells[cell] += l.EpochsOf(cluster.ShardID(cell)).doubtfulFall()
+	}
+	return &lenient
+}
