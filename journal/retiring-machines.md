@@ -19,7 +19,8 @@ These were weighed by argument. Nothing was timed.
 ## How it works
 
 The planner adds the name to its row, and tells every cell. Each node marks its records of that name `Retired`, which nothing clears. Such a machine has no horizon, so no planner or leader picks it, and it refuses any copy itself.
-A seed lets in no new node of that name. Only then does the autoscaler get a new status, and ask the node. So the order is safe whatever the machine holds at that moment: at worst it is drained.
+A seed lets in no new node of that name. Only then does the autoscaler get a new status, and ask the node.
+The planner leaves out a live machine that has a replica, and every live one while a shard wants a rescue.
 
 The row drops the name 15 minutes after the last order. A node that has heard stays retired, since that is on its disk.
 
@@ -30,3 +31,5 @@ Names that stay for good would close that, but the atlas is on every node and wo
 
 - At first a new node of a retired name was to be let in, and retired at once. With a cloud that reuses names, each successor would be ended, renew the entry, and so doom the next.
 - The simulation then showed the same loop at the entry's end. The seed had the new row and let the node in, and a peer with the old row marked it. Marking now ends a minute before the door opens.
+- I took the order to be safe whatever the machine held, since at worst it would be drained. A model tester showed otherwise. The autoscaler retired a drained machine on a status that was 9 s old, and a wave had begun to send it rescues.
+  It refused the rest, and 4 of 8 shards were lost, where 0.10 lost none (`retirement_stops_a_rescue`). So the planner now decides, in the same step as it retires (`TestAMachineThatAWaveNeedsIsNotRetired`).

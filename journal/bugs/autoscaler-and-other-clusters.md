@@ -12,6 +12,9 @@ A label with the cluster's id was the advice, but the groups exist before `init`
 
 **A wrong guess.** At first any group with only unknown machines raised the doubt. A second autoscaler then took the first one's booting stand-in for another cluster's, and gave up the fallback.
 
+**What a tester of the fix found.** An unlabelled cluster with no spot machine was adopted if its groups came first by name, since only unproved groups were compared with the first (`autoscaler_adopts_a_resting_cluster`).
+And an autoscaler that started in a drought, with no node in any group, could not tell its label, and bought no fallback (`autoscaler_restarted_in_a_drought_buys_nothing`). A prefix that is a label and a dash now says which.
+
 **Cost.** Without labels, an autoscaler that starts while a whole spot pool boots leaves the empty groups alone until one of that pool's nodes has joined.
 
 **Test.** `TestOnlyThisClustersGroupsAreManaged`; `autoscaler_buys_for_another_cluster`, also with `UNTAGGED=1`, and `autoscaler_grows_a_foreign_group`.

@@ -48,7 +48,7 @@ func (n *Node) receiveCommand(from cluster.NodeID, c wire.Control) {
 			n.done(from, 0, errors.New("this node no longer plans for its cell: try again"))
 			return
 		}
-		err := n.cells.grant(c)
+		err := n.cells.grant(n.narrowToSpared(c))
 		n.keeper.save(func() { n.done(from, 0, err) })
 	case *wire.Fence:
 		n.env.Log.Warn("fencing machines", "nodes", c.Nodes)

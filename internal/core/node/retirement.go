@@ -3,9 +3,12 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/planner"
 )
 
 // An autoscaler has a machine retired before it ends it. The machine may be dead, and come back on any disk,
@@ -13,10 +16,23 @@ import (
 
 var errRetired = errors.New("an autoscaler has retired this machine, and is about to end it")
 
+// narrowToSpared leaves out of an order to retire the machines that a shard has come to need. The autoscaler then finds them not retired.
+func (n *Node) narrowToSpared(wish wire.Control) wire.Control {
+	order, retires := wish.(*wire.Retire)
+	if !retires {
+		return wish
+	}
+	needy := slices.ContainsFunc(n.cells.atlas, func(row cluster.CellSummary) bool { return row.Needy && row.Shards > 0 })
+	return &wire.Retire{Names: planner.Spared(n.currentPlanner(), order.Names, needy)}
+}
+
 // retire adds machines to a renewed row of this cell.
 func (c *cells) retire(row cluster.CellSummary, names []string) error {
 	if format := c.format(); format < cluster.Format9 {
 		return fmt.Errorf("the cluster is at format %d, and retires machines only from format %d on: finish the upgrade", format, cluster.Format9)
+	}
+	if len(names) == 0 {
+		return nil
 	}
 	added := make([]cluster.Retirement, len(names))
 	for i, name := range names {

@@ -82,10 +82,9 @@ func TestARetiredMachineRefusesAReplicaThatAStalePlannerOrders(t *testing.T) {
 		w.setup.onDemand = 1
 		w.foundAndSettle()
 		m := w.machinesWhere(func(m *machine) bool { return !m.facts.OnDemand })[1]
+		w.operator.send(m, &wire.Drain{})
+		w.pass(90 * time.Second)
 		w.retire(m)
-		if !w.await(time.Minute, func() bool { return len(m.replicas) == 0 }) {
-			fail("a retired machine is not emptied", "%s has %d replicas", m.name, len(m.replicas))
-		}
 		w.setup.copyTime = time.Millisecond // before the true planner calls the order off
 		w.pass(5 * time.Second)
 		for _, shard := range w.shards() {
@@ -95,4 +94,24 @@ func TestARetiredMachineRefusesAReplicaThatAStalePlannerOrders(t *testing.T) {
 			fail("a retired machine gets a replica", "%s has installed one", m.name)
 		}
 	})
+}
+
+func TestAMachineThatAWaveNeedsIsNotRetired(t *testing.T) {
+	for _, after := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
+		inFleet(t, 1, 7, 1, 8, func(w *world) {
+			w.setup.onDemand = 0
+			w.foundAndSettle()
+			m := w.machines[1]
+			w.operator.send(m, &wire.Drain{})
+			w.pass(90 * time.Second)
+			for _, other := range w.machinesWhere(func(other *machine) bool { return other != m }) {
+				(&stage{world: w}).announce(other, 30*time.Second)
+			}
+			w.pass(after)
+			w.retire(m)
+			if w.pass(20 * time.Second); m.node.Self().Retired || len(m.replicas) < len(w.shards()) {
+				fail("a machine that a wave needs is retired", "%s has %d replicas", m.name, len(m.replicas))
+			}
+		})
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Retire has the cluster give some machines of a status no replica ever again. What they hold is moved away, as in a drain.
+// Retire has the cluster give some machines of a status no replica ever again. It leaves out those that a shard has come to need.
 func (c *Client) Retire(ctx context.Context, status *Status, machines []*wire.MachineStatus) (err error) {
 	for _, cell := range status.Cells {
 		order := &wire.Retire{}

@@ -50,7 +50,16 @@ func (a AWS) Groups(ctx context.Context) (groups []Group, err error) {
 	if len(groups) == 0 {
 		return nil, fmt.Errorf("no Auto Scaling group of this region starts with %q and has the tag %s", a.Prefix, marketTag)
 	}
-	return groups, nil
+	return namedBy(a.Prefix, groups), nil
+}
+
+// namedBy leaves out the groups of other labels, if a prefix is a cluster's label and a dash. That holds even while no group has a node.
+func namedBy(prefix string, groups []Group) []Group {
+	named := func(g Group) bool { return g.Cluster != "" && g.Cluster+"-" == prefix }
+	if !slices.ContainsFunc(groups, named) {
+		return groups
+	}
+	return slices.DeleteFunc(groups, func(g Group) bool { return g.Cluster != "" && !named(g) })
 }
 
 // isOnePool is false of a group that AWS would even out over zones by ending machines, or whose machines have weights.

@@ -54,3 +54,12 @@ func TestAGroupsMachinesAreThoseThatCountTowardItsSize(t *testing.T) {
 		t.Errorf("got %v and %v", group.Machines, err)
 	}
 }
+
+func TestAPrefixThatNamesALabelLeavesOutTheOtherLabels(t *testing.T) {
+	for prefix, want := range map[string]int{"shop-": 2, "sho": 3} {
+		groups := []Group{{Name: "shop-0", Cluster: "shop"}, {Name: "shop-1"}, {Name: "shop-dev-0", Cluster: "shop-dev"}}
+		if got := namedBy(prefix, slices.Clone(groups)); len(got) != want || got[0].Name != "shop-0" || got[1].Name != "shop-1" {
+			t.Errorf("%q gives %v", prefix, got)
+		}
+	}
+}

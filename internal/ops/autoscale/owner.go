@@ -8,7 +8,7 @@ import (
 // owner tells this cluster's groups from those of another cluster that the cloud lists too.
 //
 // A group is this cluster's if it has one of its nodes, or the label of such a group. A spot group with neither
-// is in doubt if it has machines: they may be booting, or another cluster's. So are all the rest, which may be that cluster's fallback.
+// is in doubt if it has machines: they may be booting, or another cluster's. So are all the rest then, or if the labels differ.
 type owner struct {
 	// groups and labels are those that have been found to be this cluster's.
 	groups, labels map[string]bool
@@ -31,7 +31,7 @@ func (o *owner) choose(pools []*pool) (own []*pool, err error) {
 	// Only another cluster's label beside one of this cluster's shows whose a group is not.
 	foreign := func(p *pool) bool { return !proved(p) && p.Cluster != "" && len(o.labels) > 0 }
 	mayBeShared := slices.ContainsFunc(pools, func(p *pool) bool {
-		return !proved(p) && ((len(p.strangers) > 0 && !p.OnDemand) || p.Cluster != pools[0].Cluster)
+		return p.Cluster != pools[0].Cluster || (!proved(p) && len(p.strangers) > 0 && !p.OnDemand)
 	})
 	var doubtful []string
 	for _, p := range pools {
