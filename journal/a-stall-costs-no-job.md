@@ -39,9 +39,19 @@ Waiting commands used to be refused once the gateway held 32 MiB. Now their conn
 The first version refused a connection that held half a transaction when no whole patient command was left to free memory, since such connections could wait for each other for good. In the test, 100 of them were refused just after the outage had ended.
 So one at a time may overdraw instead. To hold each script's source once was not needed: with BullMQ's 2,000 waiting adds the gateway held 32 MiB.
 
+## What a tester of this found
+
+| Find | My wrong guess | Now |
+|---|---|---|
+| [Sidekiq 8 lost 5 of 5 failed jobs in a stall of 10 s](bugs/sidekiq-loses-retries.md) | That a client which times out loses its job on Valkey too. That holds only for a pop | Its adds outlive their client |
+| [An empty list filled its machines](bugs/empty-queue-fills-its-machines.md) | That a token is small. A pop's holds the job | Tokens go after 18 s, and large replies at once |
+| [A shard that was down failed a shared connection's other shards](bugs/write-refused-before-its-hold.md) | That failing early served nobody | It begins after 10 s |
+| [A pop behind a failed write](bugs/pop-behind-a-failed-write.md) | That a patient command and an ordinary one seldom share a tag | It asks about its token |
+| Celery sends a task to a named queue twice, 4 of 200 | None: that push is an ordinary write, and Celery repeats it after `UNKNOWN` | Open. `celery_runs_tasks_twice_in_a_stall` shows it |
+
 ## What it costs
 
-- Every pop leaves a token with its reply on its shard for two minutes, and a pop that finds nothing is now a write to the log.
+- Every pop leaves a token with its reply on its shard for about 20 s, and a pop that finds nothing is now a write to the log.
 - A pop on a parked shard waits, where it was refused.
 - A patient connection's writes with tokens of their own go one to a batch.
-- Each write to a shard that is down holds its caller for 2.5 s. All but the first were refused at once.
+- For the first 10 s of an outage, each write to its shard holds its caller for 2.5 s. All but the first were refused at once.

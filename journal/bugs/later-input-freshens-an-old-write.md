@@ -9,6 +9,8 @@ After a pause of 1 s, a pipeline's client also seemed to have waited 2 s in plac
 
 **Fix.** The gateway has a heartbeat, four times a second (`conn/heartbeat.go`). For 0.4 s after a gap, input on a socket that has not been emptied since is as old as the gap. After a gap of 3 s its ordinary writes are refused. After any gap, no close is passed over, and a client's wait counts from the gap's start.
 
+**What that broke.** Gaps in a row were added up without end, so a gateway that ran for 100 ms in every 650 refused half of all writes. Now a gap counts only with the one before it (`TestShortPausesInARowMakeNoWriteOld`, `throttled_gateway_refuses_all_writes`).
+
 **Cost.** Four wake-ups a second. A write that comes in the last moments of such a pause, or just after it, gets `NOTAPPLIED` too.
 
 **Test.** `TestLaterInputDoesNotMakeAnOldWriteNew`, `TestAnIdleTimeIsNoPause`, `TestAPipelineThatWasReadLateIsKnownWhenItIsSentAgain`, `later_input_freshens_an_old_write` and `late_read_hides_a_resend`.

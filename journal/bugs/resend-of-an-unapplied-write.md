@@ -7,14 +7,14 @@ With stalls of 3.4 and 4 s none was lost: the first write's last attempt was sti
 
 **Cause.** The guard for resends answered `UNKNOWN` whenever the first write may have applied, and never found out.
 
-**Fix.** The gateway remembers the first write's hidden token. The resend first sends `ONCE token EXISTS key`, and waits for that as a patient command. If the first write has its record, the digests differ, the shard says so, and the resend gets `UNKNOWN`.
+**Fix.** The gateway remembers the first write's hidden token. The resend first sends a script that does nothing under that token, and waits for that as a patient command. If the first write has its record, the digests differ, the shard says so, and the resend gets `UNKNOWN`.
 Otherwise the question has spent the token, so the first write can never apply, and the resend runs with a token of its own. [An earlier page](../patience-is-a-setting.md#a-resend-of-a-waiting-write) had thought that shards would need a second kind of repeat for this.
 
 That held in one run, and lost 3 jobs in the next, with the keys on other nodes. Sidekiq's push is a pipeline of `SADD` and `LPUSH`. Where the first had been answered, the guard for whole pipelines refused both.
 So a pipeline of up to 64 answered writes, all patient, is now judged write by write. An answered one counts only against a pipeline with the same first bytes.
 
-**What is left.** If every resend times out too, the job in hand is lost. On Valkey the push applies when the server wakes, but a pop that timed out does too, and loses its job instead.
+**What is left.** If every resend times out too, the write does not apply. [Sidekiq's own adds do](sidekiq-loses-retries.md).
 
 **Cost.** One more write for each resend.
 
-**Test.** `TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied` and `sidekiqs_resend_drops_a_job`.
+**Test.** `TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied`, `sidekiqs_resend_drops_a_job` and `sidekiqs_half_answered_push_drops_a_job`.

@@ -8,6 +8,10 @@
 
 **Fix.** Both rules now spare a write until it has had its own hold. A parked or full shard still refuses at once. Reads keep the old rules.
 
-**Cost.** While a shard is down, each write to it holds its caller for 2.5 s.
+**What that broke.** A second model tester sent 2% of one ioredis connection's `SET`s to shards that had been down for 20 s. Each held the connection up, and 72% of its commands on other shards failed. In 0.10 up to 3% did.
+So the old rules return once a shard has failed every write for 10 s, which is no longer a stall. From 12 s on, 0 and 4 of 2,352 commands then failed in two runs.
+The median took 1.2 to 1.6 s, as in 0.10, so that script still fails on both. It also judges the end of those 10 s, in which up to 279 failed.
 
-**Test.** `TestAWriteHasItsWholeHoldOnAShardThatIsFailing` and `write_is_refused_before_its_hold`. The router's tests of failing fast now use reads.
+**Cost.** For those 10 s, each write to the shard holds its caller, and all who share its connection, for 2.5 s. After them Jedis can hide a refusal as before.
+
+**Test.** `TestAWriteHasItsWholeHoldOnAShardThatIsFailing`, `TestAWriteFailsFastOnceItsShardIsDownForLongerThanAStall`, `write_is_refused_before_its_hold` and `down_shard_fails_the_other_shards`. The router's older tests of failing fast now use reads.

@@ -93,3 +93,20 @@ func TestAWriteHasItsWholeHoldOnAShardThatIsFailing(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteFailsFastOnceItsShardIsDownForLongerThanAStall(t *testing.T) {
+	w := newWorld(t, 1)
+	w.script(wire.Unsafe)
+	for began := w.now; w.now-began < longestStall; {
+		start := w.now
+		w.call(true).want(t, ErrNotApplied, DefaultHold)
+		if w.now-start < DefaultHold && w.now-began < longestStall {
+			t.Fatalf("a write failed after %v, only %v into the stall", w.now-start, w.now-began)
+		}
+	}
+	w.call(true).want(t, ErrNotApplied, 100*ms)
+	w.script(wire.OK)
+	w.call(true).want(t, nil, 100*ms)
+	w.script(wire.Unsafe, wire.OK)
+	w.call(true).want(t, nil, 100*ms)
+}

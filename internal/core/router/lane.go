@@ -54,9 +54,9 @@ func (r *Router) hold(c *call, why obstacle) {
 	if failing {
 		s.failingUntil[kind] = r.now.Mono + failingMemory
 	}
-	// A write has its whole hold whatever others have found, since the stall may end meanwhile.
-	hopeless := why == parked || (!c.Write && failing && r.routes.conclusive(c.Shard, why))
+	hopeless := why == parked || (failing && (!c.Write || s.isDown(r.now.Mono)) && r.routes.conclusive(c.Shard, why))
 	if c.Write {
+		s.unserved.note(r.now.Mono, r.now.Mono, s.served[1])
 		r.noteRefused(c.Shard, why)
 	}
 	l := s.lanes[c.laneKind()]

@@ -7,6 +7,30 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 )
 
+// longestStall is how long a shard must have failed all writes before it counts as down. Until then each write gets its whole hold, since the stall
+// may end meanwhile. After that they fail at once, or those of a shared connection would hold up its commands for all other shards.
+const longestStall = 10 * time.Second
+
+// unserved is a time in which a shard has been sent writes, and has served none.
+type unserved struct{ since, latest time.Duration }
+
+// note takes in that a write has not been served from some time until now. Served is when the shard last served one.
+func (u *unserved) note(from, now, served time.Duration) {
+	if !u.goesOn(now, served) {
+		u.since = max(from, served)
+	}
+	u.latest = now
+}
+
+func (u *unserved) goesOn(now, served time.Duration) bool {
+	return served < u.latest && now-u.latest < failingMemory
+}
+
+// isDown reports whether a shard has served no write for longestStall, though it was sent some.
+func (s *shard) isDown(now time.Duration) bool {
+	return s.unserved.goesOn(now, s.served[1]) && now-s.unserved.since >= longestStall
+}
+
 // outage is the last time that a call failed on a shard which had served nothing for a whole hold. A command that was then waiting
 // behind its connection's others has had its hold too. If each got another, a pipeline would take one for each command.
 type outage struct {
@@ -27,12 +51,16 @@ func (r *Router) noteOutage(c *call) {
 
 func (o obstacle) leaderless() bool { return o == noVoter || o == noLeader || o == silentLeader }
 
-// waitedOut returns an error if a new call's command has waited through an outage. A write must have waited for its whole hold.
+// waitedOut returns an error if a new call's command has waited through an outage. In a stall, a write must have waited for its whole hold.
 func (r *Router) waitedOut(c *Call, id cluster.ShardID) error {
-	if c.Waited == 0 || (c.Write && c.Waited < r.options.WriteHold-holdSlack) {
+	if c.Waited == 0 {
 		return nil
 	}
-	o := r.routes.shards[id].outages[codec.Flag(c.Write)]
+	s := r.routes.shards[id]
+	if c.Write && c.Waited < r.options.WriteHold-holdSlack && !s.isDown(r.now.Mono) {
+		return nil
+	}
+	o := s.outages[codec.Flag(c.Write)]
 	if o.at == 0 || o.at < r.now.Mono-c.Waited {
 		return nil
 	}

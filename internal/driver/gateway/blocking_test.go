@@ -90,7 +90,8 @@ func TestIdleClientsThatKeepTimingOutMakeNoWritesAndShareTheirReads(t *testing.T
 		for _, p := range peers {
 			p.expect(strings.Fields(strings.Repeat("nil ", rounds))...)
 		}
-		if writes.Load() != 1 || reads.Load() > 2*rounds {
+		const firstTryAndItsTokensReport = 2
+		if writes.Load() != firstTryAndItsTokensReport || reads.Load() > 2*rounds {
 			t.Errorf("%d waits took %d writes and %d reads", clients*rounds, writes.Load(), reads.Load())
 		}
 	})

@@ -24,14 +24,18 @@ func (o *Once) hidden() bool { return bytes.HasPrefix(o.Token, []byte(HiddenPref
 // HiddenTokenLife is the least time for which such a token is remembered.
 const HiddenTokenLife = 2 * time.Minute
 
+// DatedTokenLife takes its place for a dated token, which stays beyond that unless it is settled. It is short, since a pop's record holds its job.
+const DatedTokenLife = 18 * time.Second
+
 // HiddenOnce returns the ONCE for one of a gateway's requests. Unless born is zero, the token is dated: see horizon.go.
 func HiddenOnce(gateway, number uint64, born cluster.Millis) Args {
-	token := []byte(HiddenPrefix)
+	token, life := []byte(HiddenPrefix), HiddenTokenLife
 	if born != 0 {
 		token = binary.BigEndian.AppendUint64([]byte(datedPrefix), uint64(born))
+		life = DatedTokenLife
 	}
 	token = fmt.Appendf(token, "%x:%x", gateway, number)
-	return Args{[]byte("once"), token, []byte("px"), strconv.AppendInt(nil, HiddenTokenLife.Milliseconds(), 10)}
+	return Args{[]byte("once"), token, []byte("px"), strconv.AppendInt(nil, life.Milliseconds(), 10)}
 }
 
 // recordedRead returns the read that a command carries, or nil. Only a ONCE with a dated token may carry one.
@@ -119,6 +123,12 @@ func TokenKey(args Args) []byte {
 		}
 	}
 	return keylessHome(watches)
+}
+
+// TokenKeyIn is TokenKey for the body of a request of one command.
+func TokenKeyIn(body []byte) []byte {
+	_, args := firstInDB(body)
+	return TokenKey(args)
 }
 
 // keylessHome returns the key to whose tag a request goes if its commands name none: the first that it watches, or else the empty key.

@@ -59,6 +59,36 @@ func noteSettled(x *Request, args Args) error {
 	return x.OK()
 }
 
+func init() {
+	RegisterHidden("_spent", 3, Write|PassesDoor, KeyRange{}, dropRecordedReply)
+}
+
+// spentReply takes the place of a reply that nobody needs any more.
+const spentReply = "-TOKENUSED This request has been answered\r\n"
+
+// SpentBody returns the request that has a shard drop the reply in a settled token's record, and the record's hash.
+// The key is the write's TokenKey. It needs cluster.Format9.
+func SpentBody(token, key []byte) (body []byte, hash uint64) {
+	hash = cluster.Hash(key)
+	return Body(Args{[]byte("_spent"), token, binary.BigEndian.AppendUint64(nil, hash)}), hash
+}
+
+// dropRecordedReply is "_spent token hash". The rest of the record stays, so a late attempt at its write still changes nothing.
+func dropRecordedReply(x *Request, args Args) error {
+	if !IsDated(args[1]) || len(args[2]) != hashLen {
+		return ErrMalformed
+	}
+	h, err := x.LoadHead(tokenHead(args[1], binary.BigEndian.Uint64(args[2])))
+	if err != nil {
+		return err
+	}
+	if h.Exists() && len(h.Payload) > digestLen+1+len(spentReply) {
+		h.Payload = slices.Concat(h.Payload[:digestLen+1], []byte(spentReply))
+		x.PutExcused(&h)
+	}
+	return x.OK()
+}
+
 // isSettled reports whether the gateway of a dated token has said that it is.
 func isSettled(x *Request, h *keyspace.Head) bool {
 	token := h.Name[1:]

@@ -21,6 +21,7 @@ const (
 	errStale      resp.Error = notApplied + "the write waited for longer than its hold before the gateway could read it"
 	errFenced     resp.Error = notApplied + "a write of another connection on this key has not been settled"
 	errResent     resp.Error = unknown + "a client has just given up the same request, which may have applied, so it was not run again"
+	errOrphaned   resp.Error = unknown + "the connection was closed first, and the write goes on without it"
 	errLeft       resp.Error = notApplied + "the connection was closed first"
 )
 

@@ -17,7 +17,11 @@ const (
 )
 
 // standstill is a time in which the whole gateway did not run. It may have begun up to BeatEvery later.
-type standstill struct{ began, ended time.Duration }
+type standstill struct {
+	began, ended time.Duration
+	// oldestInput is when the one before began, if this one has cut its catching up short. Otherwise it is began.
+	oldestInput time.Duration
+}
 
 // heartbeat is safe for concurrent use.
 type heartbeat struct {
@@ -40,7 +44,7 @@ func (h *heartbeat) isOverdue(now time.Duration) bool {
 	return last != 0 && now-last > 2*BeatEvery
 }
 
-// noteGap notes a standstill if a beat is overdue. One that interrupts the catching up after the last continues that.
+// noteGap notes a standstill if a beat is overdue.
 func (h *heartbeat) noteGap(now time.Duration) {
 	if !h.isOverdue(now) {
 		return
@@ -51,9 +55,10 @@ func (h *heartbeat) noteGap(now time.Duration) {
 		return
 	}
 	next := &standstill{began: time.Duration(h.last.Load()), ended: now}
+	next.oldestInput = next.began
 	previous := h.latest.Load()
 	if previous != nil && next.began < previous.ended+BeatEvery/2 {
-		next.began = previous.began
+		next.oldestInput = previous.began
 	}
 	h.latest.Store(next)
 	h.last.Store(int64(now))
@@ -79,7 +84,7 @@ func (c *Conn) earliestArrival(a Arrival) time.Duration {
 	case still == nil:
 		return a.At
 	case a.From == 0, c.in.lentAt < still.ended, !a.Gap: // its socket has not been emptied since
-		return min(still.began, a.At)
+		return min(still.oldestInput, a.At)
 	}
 	return a.At
 }

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -34,6 +35,23 @@ func TestLaterInputDoesNotMakeAnOldWriteNew(t *testing.T) {
 			w.finish()
 		})
 	}
+}
+
+func TestShortPausesInARowMakeNoWriteOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.beat()
+		s := w.dial()
+		for range 20 {
+			s.send("set cart new")
+			time.Sleep(550 * ms)
+			w.run(100 * ms)
+		}
+		if replies := fmt.Sprint(s.replies); strings.Contains(replies, notApplied) {
+			t.Errorf("it got %s", replies)
+		}
+		w.finish()
+	})
 }
 
 func TestAnIdleTimeIsNoPause(t *testing.T) {

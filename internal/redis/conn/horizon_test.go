@@ -192,3 +192,24 @@ func TestHiddenTokensAreSwept(t *testing.T) {
 		w.finish()
 	})
 }
+
+func TestASettledPopsJobLeavesItsShardSoon(t *testing.T) {
+	for size, soon := range map[int]time.Duration{largeReply / 2: 25 * time.Second, 10 * largeReply: 0} {
+		for _, pop := range [][]string{{"brpop jobs 0"}, {"multi", "rpop jobs", "del a b c", "exec"}} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				s := w.dial()
+				s.ask("select 1")
+				for range 20 {
+					s.ask(append([]string{"rpush jobs " + strings.Repeat("v", size)}, pop...)...)
+				}
+				w.run(time.Second)
+				w.sweepFor(soon)
+				if held := w.Shard(w.Map().ShardOf(cluster.Hash([]byte("jobs")))).Bytes; int(held) > 2*size {
+					t.Errorf("%v after %q of 20 jobs of %d bytes, the shard holds %d", soon, pop, size, held)
+				}
+				w.finish()
+			})
+		}
+	}
+}

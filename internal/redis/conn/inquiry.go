@@ -9,20 +9,20 @@ import (
 )
 
 // Some writes in doubt must not be sent again, and yet it matters whether they have applied. An inquiry finds that out. It is a
-// read with the write's own token. If the write has its record, the shard refuses the read as a different request with that token.
-// Otherwise the read leaves a record of its own, so the write can never apply.
+// script that does nothing, with the write's own token. If the write has its record, the shard refuses the script as a different request.
+// Otherwise the script leaves a record of its own, so the write can never apply.
 
 // sentToken is the dated token of a write that has been sent.
 type sentToken struct {
 	number uint64
 	born   cluster.Millis
-	// keptUntil is a time before which no shard forgets it, even if it is settled.
+	// keptUntil is zero until its client has timed out. The token is not settled before then, so no shard forgets it.
 	keptUntil time.Duration
 }
 
-// inquiry returns the words of one. The key is the write's command.TokenKey.
+// inquiry returns the words of one. The key is the write's command.TokenKey. A read would not do, since a shut shard answers that without its token.
 func (s *Shared) inquiry(token sentToken, key []byte) command.Args {
-	return append(command.HiddenOnce(s.Session, token.number, token.born), []byte("exists"), key)
+	return append(command.HiddenOnce(s.Session, token.number, token.born), []byte("eval"), []byte("return 0"), []byte("1"), key)
 }
 
 // saysUnused reports whether the reply to an inquiry shows that the write has not applied.

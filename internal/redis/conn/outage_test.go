@@ -224,7 +224,10 @@ func TestAPatientCommandThatIsFoundHarmfulIsNotSentAgain(t *testing.T) {
 	for _, harmful := range []string{"incr rq:n", "get rq:n", "brpop list 0", "once mine incr rq:n"} {
 		synctest.Test(t, func(t *testing.T) {
 			w, tries := newWorld(t, 1, Options{}), 0
-			w.Intercept = func(router.Call, func() router.Result) router.Result {
+			w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				if strings.Contains(string(call.Body), "_settled") {
+					return apply()
+				}
 				tries++
 				return router.Result{Err: &router.Error{Outcome: router.ErrUnknown, Blame: router.OnRequest}}
 			}

@@ -52,8 +52,8 @@ type op struct {
 	fencing
 	// mayWait means that it may outlast its hold, if it is alone. A patient op may in any company.
 	mayWait, patient bool
-	// takes means that it may take a job.
-	takes bool
+	// takes means that it may take a job, and addsJobs that it does nothing but add some: see orphans.go.
+	takes, addsJobs bool
 	// guarded means that it is a patient script with one of Options.GuardedKeys.
 	guarded bool
 	// identity is not zero for a patient write that would apply again if its client sent it again.
@@ -298,8 +298,11 @@ func (p *pipeline) answer(o *op, reply []byte) {
 	}
 	p.tags.unlink(o)
 	p.retries.endInquiry(o)
+	if o.insured && o.token.number != 0 && len(reply) > largeReply {
+		p.shared.tokens.dropReply(o)
+	}
 	if o.datedToken != 0 {
-		p.shared.tokens.settle(o.datedToken)
+		p.shared.tokens.settleIn(o.token.keptUntil-p.now, o.datedToken)
 	}
 	if o.identity != 0 && !o.recorded && !hasCode(reply, notApplied) {
 		p.volley.noteAnswered(o.identity)

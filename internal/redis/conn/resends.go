@@ -156,10 +156,15 @@ func (v *volley) leave(p *pipeline) {
 			p.shared.abandoned.add(v.digestOf(identity), sentToken{}, p.now, life)
 		}
 	}
+	p.leaveOrphans(p.now + doubtfulFor)
 	for o := range p.ops.Iter() {
-		if o.identity != 0 && !o.answered() && (o.batch != nil || o.doubt != nil) {
-			p.shared.abandoned.add(o.identity, o.token, p.now, life)
+		if o.identity == 0 || o.answered() || (o.batch == nil && o.doubt == nil) {
+			continue
 		}
+		if o.insured && o.datedToken != 0 {
+			o.token.keptUntil = p.now + doubtfulFor
+		}
+		p.shared.abandoned.add(o.identity, o.token, p.now, life)
 	}
 }
 

@@ -194,14 +194,14 @@ func TestAResendIsKnownThoughAnOrdinaryWriteStoodBeforeThePatientOne(t *testing.
 	})
 }
 
-// Sidekiq 8 gives a push 3 s, sends it once more, and drops the job at an error.
+// A library gives a push 3 s, sends it again, and drops the job at an error.
 func TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied(t *testing.T) {
 	for _, sent := range [][]string{
-		{"lpush queue:a job"},
-		{"sadd queues a", "lpush queue:a job"},
-		{"multi", "ping", "sadd queues a", "publish news job", "lpush queue:a job", "exec"},
-		{"multi", "publish news job", "lpush queue:a job", "exec"},
-		{"eval return(redis.call('lpush',ARGV[1],'job')) 0 queue:a"},
+		{"lpush rq:a job"},
+		{"sadd rq:queues a", "lpush rq:a job"},
+		{"multi", "ping", "sadd rq:queues a", "publish news job", "lpush rq:a job", "exec"},
+		{"multi", "publish news job", "lpush rq:a job", "exec"},
+		{"eval return(redis.call('lpush',ARGV[1],'job')) 0 rq:a"},
 	} {
 		ran := 0
 		for seed := range uint64(20) {
@@ -211,7 +211,7 @@ func TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied(t *testing.T) {
 				resends := 1 + seed%2
 				w.stall(time.Duration(3*resends+1) * time.Second)
 				if seed%4 >= 2 {
-					w.awayUntil[w.Map().ShardOf(cluster.Hash([]byte("queues")))] = 0
+					w.awayUntil[w.Map().ShardOf(cluster.Hash([]byte("rq:queues")))] = 0
 				}
 				for range resends {
 					first := w.dial()
@@ -224,7 +224,7 @@ func TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied(t *testing.T) {
 					ran++
 				}
 				w.run(10 * time.Second)
-				if jobs := w.dial().ask("llen queue:a"); jobs != "1" {
+				if jobs := w.dial().ask("llen rq:a"); jobs != "1" {
 					t.Errorf("%q, seed %d: the last resend got %s, and the queue has %s jobs", sent, seed, got, jobs)
 				}
 				w.finish()

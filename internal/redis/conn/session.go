@@ -49,8 +49,8 @@ type session struct {
 	came, began time.Duration
 	// counted means that it is in the pipeline's company.
 	counted bool
-	// patient, guarded and takes are for its ops.
-	patient, guarded, takes bool
+	// These are for its ops.
+	patient, guarded, takes, addsJobs bool
 	// blocking means that it is a blocker's.
 	blocking bool
 	// then, unless it is nil, goes on with it once ready. Until then its words stay, and no other is taken.
@@ -120,7 +120,7 @@ func (c *session) resume() bool {
 func (c *session) enqueue(o op, then func()) {
 	c.count()
 	o.came, o.queued = c.came, c.began
-	o.takes = c.takes && o.write
+	o.takes, o.addsJobs = c.takes && o.write, c.addsJobs
 	o.mayWait = o.mayWait && !c.wishes.impatient
 	if o.mayWait && c.patient {
 		o.patient, o.ordered, o.guarded = true, true, c.guarded

@@ -18,10 +18,12 @@ import (
 
 const (
 	// A report is made every settleEvery, and is sent settleLag later, when no attempt at a write that it covers can be taken any more.
-	// Together they are well within command.HiddenTokenLife, so the sweep nearly always finds a token settled.
-	settleEvery, settleLag = time.Minute, router.AttemptLife
+	// Together they are within command.DatedTokenLife, so the sweep nearly always finds a token settled.
+	settleEvery, settleLag = 3 * time.Second, router.AttemptLife
 	// mostOpen bounds the open tokens that one report lists. It says nothing of any later token.
 	mostOpen = 256
+	// A recorded reply of over largeReply is dropped as soon as its write is answered, which takes a write of its own.
+	largeReply = 4 << 10
 	// Reports leave at some 400 a second.
 	reportsAtOnce, reportsApart = 4, 10 * time.Millisecond
 )
@@ -48,6 +50,26 @@ func (l *tokenLedger) issue(o *op, dated bool) uint64 {
 		l.open[l.last] = tags{hash: o.hash, others: o.others}
 	}
 	return l.last
+}
+
+// dropReply is for a write with a dated token that has got a large reply. If the call fails, the record goes with its token.
+func (l *tokenLedger) dropReply(o *op) {
+	s := l.shared
+	if s.Backend.Format() < cluster.Format9 {
+		return
+	}
+	token := command.HiddenOnce(s.Session, o.token.number, o.token.born)[1]
+	body, hash := command.SpentBody(token, command.TokenKeyIn(o.body))
+	s.Backend.Submit(router.Call{Tag: hash, Write: true, Patience: router.Overdue, Fencing: router.Unfenced, Body: body, Done: func(router.Result) {}})
+}
+
+// settleIn is settle after some time, or at once if that is not above zero.
+func (l *tokenLedger) settleIn(wait time.Duration, number uint64) {
+	if wait > 0 {
+		l.shared.After(wait, func() { l.settle(number) })
+	} else {
+		l.settle(number)
+	}
 }
 
 // settle takes in that a dated token will never be sent again.

@@ -31,6 +31,7 @@ func (c *session) mayBePatient() bool { return !c.wishes.impatient && c.shared.l
 func (c *session) notePatience(spec *command.Spec, args command.Args) {
 	c.takes = spec.TakesJobs()
 	c.patient = c.mayBePatient() && (c.wishes.patient || c.takes || c.shared.patientKeys.match(spec, args))
+	c.addsJobs = c.patient && addsJobs(spec, args)
 	c.guarded = c.patient && spec.Has(command.Script) && c.shared.guardedKeys.match(spec, args)
 }
 
@@ -53,7 +54,7 @@ func (s *Shared) insure(o *op, args command.Args) command.Args {
 	o.insured = true
 	o.hidesToken = addsReply
 	if born != 0 {
-		o.token = sentToken{number, born, s.Mono() + doubtfulFor}
+		o.token = sentToken{number: number, born: born}
 	}
 	return insured
 }
