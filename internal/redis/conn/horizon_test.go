@@ -194,7 +194,7 @@ func TestHiddenTokensAreSwept(t *testing.T) {
 }
 
 func TestASettledPopsJobLeavesItsShardSoon(t *testing.T) {
-	for size, soon := range map[int]time.Duration{largeReply / 2: 25 * time.Second, 10 * largeReply: 0} {
+	for size, soon := range map[int]time.Duration{mostKeptReply / 2: 25 * time.Second, 10 * mostKeptReply: 0} {
 		for _, pop := range [][]string{{"brpop jobs 0"}, {"multi", "rpop jobs", "del a b c", "exec"}} {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, 1, Options{})

@@ -298,7 +298,7 @@ func (p *pipeline) answer(o *op, reply []byte) {
 	}
 	p.tags.unlink(o)
 	p.retries.endInquiry(o)
-	if o.insured && o.token.number != 0 && len(reply) > largeReply {
+	if o.insured && o.token.number != 0 && len(reply) > mostKeptReply {
 		p.shared.tokens.dropReply(o)
 	}
 	if o.datedToken != 0 {

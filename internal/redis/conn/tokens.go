@@ -22,8 +22,8 @@ const (
 	settleEvery, settleLag = 3 * time.Second, router.AttemptLife
 	// mostOpen bounds the open tokens that one report lists. It says nothing of any later token.
 	mostOpen = 256
-	// A recorded reply of over largeReply is dropped as soon as its write is answered, which takes a write of its own.
-	largeReply = 4 << 10
+	// A recorded reply of over mostKeptReply is dropped as soon as its write is answered, which takes a write of its own.
+	mostKeptReply = 4 << 10
 	// Reports leave at some 400 a second.
 	reportsAtOnce, reportsApart = 4, 10 * time.Millisecond
 )
