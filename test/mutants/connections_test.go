@@ -50,7 +50,7 @@ func TestWorkerMutants(t *testing.T) {
 			edit{"redis/conn/workers.go", "case o.write && hasPatientRead:", "case false:"}},
 		"a read that travels as a write without a token": {"^TestARepeatedReadSeesNoWriteBehindIt$", "at format 8",
 			edit{"redis/conn/workers.go", "return p.shared.insure(o, args)", "o.insured = true; return args"}},
-		"an ordinary write that is repeated beside a patient one": {mixed, "landed twice",
+		"an ordinary write that is repeated beside a patient one": {"^TestAnOrdinaryWriteIsNotRepeatedWithThePatientOneBeforeIt$", "landed twice",
 			edit{"redis/conn/results.go", "behindFailure && i > lastApplied:", "behindFailure && lastApplied > -2:"}},
 		"patience that outlasts its command": {mixed, "outlasted its hold",
 			edit{"redis/conn/workers.go", "(c.wishes.patient ||", "(c.patient || c.wishes.patient ||"}},

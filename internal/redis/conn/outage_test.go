@@ -309,3 +309,17 @@ func TestCommandsThatWaitLeaveRoomForOtherShards(t *testing.T) {
 		w.finish()
 	})
 }
+
+// The first try runs both, but its reply is lost.
+func TestAnOrdinaryWriteIsNotRepeatedWithThePatientOneBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		w.loseFirstReply()
+		got := s.ask("incr rq:{t}n", "incr {t}cart")
+		if counts := s.ask("mget rq:{t}n {t}cart"); counts != "*[$1 $1]" || !strings.HasPrefix(got, "-UNKNOWN") {
+			t.Errorf("a write has landed twice, or its reply is untrue: it got %s, and the counts are %s", got, counts)
+		}
+		w.finish()
+	})
+}
