@@ -34,7 +34,7 @@ const Format8 Format = 8
 //   - the lead in a change of the feed, the reads of a shard's clock and last revival, and a segment's leads, serial and marks
 //   - the row with the hashes that a recovered shard has lost, and the command _regained
 //   - the marks between the requests of a share, and the whole values that a transaction then stages for the feed
-//   - a gateway's token on a request that names no key
+//   - a gateway's token on a request that names no key, and the dropping of the reply in a token's record
 //   - the item of an image that names the format
 //   - a body's flag for stale reads, and the refusal of other reads by a shard that follows
 //   - the feed's edits of long strings, and a follower's edits that no limit on a key refuses
