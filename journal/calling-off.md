@@ -25,4 +25,4 @@ A follower of 0.10 therefore still ignores a call.
 
 ## Limits
 
-On a server that ignores conditional writes, two commands at the same moment can both succeed. A second region that follows a copy of the place does not see the verdict in the original. `--accept-data-loss` overrides a verdict on either side.
+On a server that ignores conditional writes, two commands at the same moment can both succeed. A second region that follows a copy of the place does not see the verdict in the original. Several followers of one feed may all take over, since an operator may want copies. `--accept-data-loss` overrides a verdict on either side.

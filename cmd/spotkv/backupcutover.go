@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/ops/admin"
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/ship"
@@ -15,8 +17,8 @@ import (
 
 // A cut-over is a shipper that first stops the cluster's writes. Any shipper of a retired cluster ends the feed.
 
-// forcedEndWait is how long a cut-over that is being called off looks for an end that no shipper has sealed.
-const forcedEndWait = 5 * time.Second
+// unsealedEndWait is how long a cut-over that is being called off looks for an end that no shipper has sealed.
+const unsealedEndWait = 5 * time.Second
 
 // retire stops the writes, unless the feed could not end at once.
 func (f *following) retire(ctx context.Context) error {
@@ -95,13 +97,19 @@ func (f *following) reportEnd(ctx context.Context) error {
 
 // callOff lets a cluster that is being cut over take writes again, unless the other store may have taken over.
 func (c *importCommand) callOff(ctx context.Context, session ship.Cluster, cluster *follow.Target) error {
-	err := c.checkUnforced(ctx, session)
-	if err != nil && !errors.Is(err, feed.ErrTakenOver) { // a place that is away is a usual reason to call a cut-over off
-		fmt.Fprintf(os.Stderr, "It is not known whether another store has forced a cut-over: %v.\n", err)
-	} else if err := c.judgeRecall(err); err != nil {
+	job, sealed, err := cluster.Retirement(ctx)
+	if err != nil {
+		return err
+	}
+	var unsealed *feed.Ending
+	if sealed == nil {
+		unsealed, err = c.recallUnsealed(ctx, session, job != 0)
+	}
+	if err := c.judgeRecall(err); err != nil {
 		return err
 	}
 	end, err := cluster.CallOff(ctx, func(end *feed.Ending) error { return c.judgeRecall(c.recall(ctx, end)) })
+	end = cmp.Or(end, unsealed)
 	if err != nil {
 		return err
 	}
@@ -136,26 +144,55 @@ func (c *importCommand) openFeed(ctx context.Context, name string) (backup.Stora
 	return backup.OpenStorage(ctx, name, c.writeOptions())
 }
 
-// checkUnforced fails with feed.ErrTakenOver if another store has ended the cluster's feed. No shipper need have seen that.
-func (c *importCommand) checkUnforced(ctx context.Context, session ship.Cluster) error {
-	ctx, cancel := context.WithTimeout(ctx, forcedEndWait)
+// recallUnsealed is recall for an end that the cluster does not know of: a forced one, or one that release 0.10 has written.
+// It returns that end, if there is one. Retired means that all the shards were shut.
+func (c *importCommand) recallUnsealed(ctx context.Context, session ship.Cluster, retired bool) (*feed.Ending, error) {
+	feeds, err := ship.HasFeed(ctx, session)
+	if err != nil || (!feeds && !retired) {
+		return nil, err
+	}
+	end, err := c.findEnd(ctx, session)
+	switch {
+	case err != nil && feeds: // a place that is away is a usual reason to call a cut-over off
+		fmt.Fprintf(os.Stderr, "It is not known whether another store has forced a cut-over: %v.\n", err)
+		return nil, nil
+	case err != nil || end == nil:
+		return nil, err
+	}
+	return end, c.recall(ctx, end)
+}
+
+// findEnd returns the end of the cluster's last feed, or nil if that has none.
+func (c *importCommand) findEnd(ctx context.Context, session ship.Cluster) (*feed.Ending, error) {
+	ctx, cancel := context.WithTimeout(ctx, unsealedEndWait)
 	defer cancel()
 	note, err := ship.ReadNote(ctx, session)
-	if err != nil || note == nil { // the cluster has no feed any more
-		return err
+	if err != nil {
+		return nil, err
 	}
-	place, err := c.openFeed(ctx, note.Place)
+	name := cmp.Or(note, &admin.Feed{}).Place
+	if name == "" && !c.followsPlace() {
+		return nil, errors.New("the cluster does not know its place")
+	}
+	place, err := c.openFeed(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	owner, id, err := feed.Identify(ctx, place)
+	if err == nil && owner != session.Spec().ID {
+		err = errors.New("the place has the feed of another cluster")
+	}
 	if err == nil {
-		err = ship.CheckFeeds(ctx, session, place)
+		err = ship.CheckLastFeed(ctx, session, place, nil)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	last, err := feed.Last(ctx, place)
-	if err == nil && last.Forced {
-		return feed.ErrTakenOver
+	if err != nil || !last.End {
+		return nil, err
 	}
-	return err
+	return &feed.Ending{Feed: id, Place: place.String(), Segment: last.Number, Forced: last.Forced}, nil
 }
 
 // recall tells the followers of a feed that its end is not the last of the cluster's writes.

@@ -9,6 +9,7 @@
 **Fix.** Two compare-and-swaps, which [calling-off.md](../calling-off.md) explains. A shipper seals its end in the cluster before it writes it. Once an end is sealed, `--abandon` and the second region's command each create one file in the feed's place, and only the first succeeds.
 
 A tester broke the first version twice. A server that ignores conditional writes let the second region overwrite the verdict, which is now read first. And `--abandon` overlooked a forced end that no shipper had sealed, for which it now looks if the place answers.
+So it does for an end that release 0.10 has written. A shipper skips a number whose end was called off and never written, which would have barred the next cut-over.
 
 **Cost.** A planned cut-over needs `s3:PutObject` in the second region. After a sealed end, `--abandon` must reach the feed's place, or be given `--accept-data-loss`.
 

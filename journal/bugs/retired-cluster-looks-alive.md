@@ -12,6 +12,8 @@ A waiter's watch is renewed every two seconds, meets the refusal, and wakes its 
 **What else was weighed.** Gateways could poll the stage, and refuse reads themselves. That needs no change on the wire. But a gateway that starts while the polled shard is down would serve stale reads, and after a cut-over each would refuse until its next poll.
 
 **Cost.** A program that reads a following cluster must send `READONLY`, from format 9 on. The Go client cannot. A retired cluster's keys can be read only by `backup` or `export`.
-While a shard is down, one `INFO` or `ROLE` a second may wait 250 ms. `HELLO` never asks, and tells the role that was last found.
+While a shard is down, one `INFO`, `ROLE` or `HELLO` a second may wait 250 ms.
 
-**Tests.** `TestAShutClusterAnswersReadsOnlyWhileItFollowsAndIsAsked`, `TestARetiredClusterWakesItsWaitersAndIsNoMaster`, `retired_region_serves_stale_reads` and `retired_cluster_looks_alive`.
+**What remains.** Subscribers stay connected and hear nothing, as on a Valkey that was made a replica of a silent master.
+
+**Tests.** `TestAShutClusterAnswersReadsOnlyWhileItFollowsAndIsAsked`, `TestARetiredClusterWakesItsWaitersAndIsNoMaster`, `retired_region_serves_stale_reads`, `retired_cluster_says_master_in_hello` and `retired_cluster_looks_alive`.

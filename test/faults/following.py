@@ -76,8 +76,12 @@ def expect_same(fleet, masters):
 
 
 class Follower:
+    """An import of a live server. The client of the fleet's gateway sends READONLY from then on."""
+
     def __init__(self, fleet, *flags, **variables):
         self.fleet, self.flags, self.variables, self.name = fleet, flags, variables, f"follower{len(fleet.processes)}"
+        if fleet.client:
+            fleet.client.read_stale()
 
     def start(self, *more):
         self.fleet.start(self.name, "import", "--seed", self.fleet.addresses(self.fleet.awake()), *self.flags, *more, **self.variables)

@@ -95,6 +95,15 @@ func CallOff(ctx context.Context, place Place, end *Ending) error {
 	return err
 }
 
+// HasVerdict reports whether a segment was once to be an end, and so cannot be that of a later cut-over.
+func HasVerdict(ctx context.Context, place Place, segment uint64) (bool, error) {
+	_, err := readSmall(ctx, place, verdictName(segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // settle creates a verdict unless there is one, and returns the one that stands.
 func settle(ctx context.Context, place Place, end uint64, verdict string) (string, error) {
 	name := verdictName(end)

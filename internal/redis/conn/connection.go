@@ -132,7 +132,8 @@ func (c *session) hello(args command.Args) ([]byte, error) {
 	}
 	out := appendBulks(proto.AppendMap(nil, 7), "server", "redis", "version", redisVersion, "proto")
 	out = resp.AppendInt(appendBulks(resp.AppendInt(out, int64(proto)), "id"), c.pipe.id)
-	return resp.AppendArray(appendBulks(out, "mode", c.mode.String(), "role", c.shared.role.String(), "modules"), 0), nil
+	out, role := appendBulks(out, "mode", c.mode.String(), "role"), &c.shared.role
+	return c.withRole(args, func() []byte { return resp.AppendArray(appendBulks(out, role.String(), "modules"), 0) })
 }
 
 func appendBulks(dst []byte, texts ...string) []byte {

@@ -56,7 +56,8 @@ func TestAFailedBatchNamesItsLongestLine(t *testing.T) {
 func TestARenameWithoutItsValueStopsAReaderThatLacksTheOldKey(t *testing.T) {
 	s := newSource(t)
 	s.do("set", "other", "1")
-	renamed := change.Record{Kind: change.Renamed, Type: uint8(command.HashEntry), Key: []byte("order"), Body: []byte("\x00cart")}
+	renamed := change.Record{Kind: change.Renamed, Type: uint8(command.HashEntry), DB: 3, Key: []byte("order"), Body: []byte("\x00cart")}
+	const spelt = `{"op":"rename","db":3,"key":"order","type":"hash","from":"cart","from_db":0,`
 	s.steps = append(s.steps, feed.Step{{Date: s.now, Records: change.AppendRecord(nil, &renamed)}})
 	s.cut()
 	for name, c := range map[string]struct {
@@ -74,7 +75,7 @@ func TestARenameWithoutItsValueStopsAReaderThatLacksTheOldKey(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		lines, err := s.read(func(r *Reader) { r.Format, r.SkipGaps = c.format, true })
-		if err != nil || strings.Contains(strings.Join(lines, ""), `"from":"cart"`) != c.prints {
+		if err != nil || strings.Contains(strings.Join(lines, ""), spelt) != c.prints {
 			t.Errorf("%s, past gaps: %q, %v", name, lines, err)
 		}
 	}

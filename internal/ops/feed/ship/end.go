@@ -53,6 +53,12 @@ func CheckLastFeed(ctx context.Context, c Cluster, place feed.Place, sealed *fee
 	return err
 }
 
+// HasFeed reports whether a cluster keeps its changes for any feed.
+func HasFeed(ctx context.Context, c Cluster) (bool, error) {
+	id, err := feedOf(ctx, c, cluster.Point(0))
+	return id != 0, err
+}
+
 // watchDoor looks at the door once a round.
 func (r *run) watchDoor(ctx context.Context) {
 	for err := error(nil); err == nil; err = sleep(ctx, r.Interval) {
@@ -77,12 +83,16 @@ func (r *run) noteDoor(job uint64) {
 }
 
 // sealEnd comes before the writing of a segment that ends a retirement's feed. If that has been called off, the feed goes on.
+// So it does if an earlier end with that number was called off, and never written.
 func (r *run) sealEnd(ctx context.Context, job uint64, segment *feed.Segment) error {
 	if !segment.End || r.baseless {
 		return nil
 	}
-	err := r.Door.Seal(ctx, job, feed.Ending{Feed: r.id, Place: r.Name, Segment: segment.Number})
-	if errors.Is(err, feed.ErrCalledOff) {
+	spent, err := feed.HasVerdict(ctx, r.Store, segment.Number)
+	if err == nil && !spent {
+		err = r.Door.Seal(ctx, job, feed.Ending{Feed: r.id, Place: r.Name, Segment: segment.Number})
+	}
+	if spent || errors.Is(err, feed.ErrCalledOff) {
 		segment.End = false
 		return nil
 	}
