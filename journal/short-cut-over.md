@@ -22,7 +22,7 @@ Whatever breaks that fails the cut-over, and the source takes writes again: a fl
 A source that refuses tracking from the start gets the full comparison, and is told so first.
 
 A master does not name a stream when only its groups change, so every stream is compared behind the fence. Very large keys are compared in pages beforehand, and again only if they are named.
-A model tester ran about 100 forms of write on Valkey 9.1 and Redis 6.2, 7.2 and 8.8, and compared `DUMP` with the names. Two more changes have none: `PFDEBUG TODENSE`, and the zeros with which a failed `BITFIELD … OVERFLOW FAIL` pads a string. The second is a difference that the full comparison would have named.
+A model tester ran about 100 forms of write on Valkey 9.1 and Redis 6.2, 7.2 and 8.8, and compared `DUMP` with the names. Two more changes have none: `PFDEBUG TODENSE`, and the zeros with which a failed `BITFIELD … OVERFLOW FAIL` pads a string. The second is a difference that the full comparison would have named, and is [now watched for](bugs/padded-string-goes-unseen.md).
 
 ## Figures
 

@@ -27,4 +27,4 @@ It reads only the base's shards that have such keys, but spools all records sinc
 
 With 300,000 small keys and 2,000 writes a second, on four shared cores, the cut-over's command took 0.96 s (one run).
 
-It compares no keys, takes no Redis cluster, and loads a base over one connection. A refusal inside `EXEC` is recorded by a second write, so a kill between the two would hide it. Only another writer on the server can cause one.
+That was before it [compared the keys](bugs/move-out-compares-nothing.md). It takes no Redis cluster, and loads a base over one connection.

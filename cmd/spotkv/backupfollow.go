@@ -49,6 +49,9 @@ func (c *backupCommand) follow(ctx context.Context, storage backup.Storage, log 
 	if err := backup.CheckSeries(ctx, storage, session.Spec().ID, backup.Options{Patience: c.Patience}); err != nil {
 		return err
 	}
+	if err := backup.CheckUnbroken(ctx, storage, backup.Options{Patience: c.Patience}); err != nil {
+		return err
+	}
 	f := &following{backupCommand: c, storage: storage, stored: make(chan struct{}, 1), gapped: make(chan struct{}, 1)}
 	f.shipper = &ship.Shipper{
 		Cluster: session, Door: c.target(session), Store: backup.Hurried(storage), Name: storage.String(),

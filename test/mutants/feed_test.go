@@ -84,3 +84,56 @@ func TestFeedMutants(t *testing.T) {
 		})
 	}
 }
+
+// These bugs misdate the feed, or let a position pass for one in another history.
+func TestFeedClockAndHistoryMutants(t *testing.T) {
+	t.Parallel()
+	const reading, chain, until = "ops/backup/feedreading.go", "ops/feed/chain.go", "ops/backup/until.go"
+	by := func(pkg, test string) catcher { return catcher{pkg, "^" + test, "--- FAIL"} }
+	for name, m := range map[string]struct {
+		caughtBy catcher
+		edit     edit
+	}{
+		"a shard takes any mark for its own": {catcher{"lab/detsim", "^TestAStartFromSnapshotsMakesAGap", "is not as its history"},
+			edit{"core/replica/serve/fetch.go", "page.Rewound = own != asked.Seen", "_ = own"}},
+		"a silent shard holds no segment back": {catcher{"lab/detsim", "^TestTheFeedRebuildsEveryShard$", "reaches a moment without a write"},
+			edit{"ops/feed/order/dates.go", "until := cell.spell(sh.through)", "until := cell.Date"}},
+		"a change has no lead": {catcher{"lab/detsim", "^TestAStepOfAllClocksChangesNoLifetime", "expires at"},
+			edit{"core/replica/serve/feed.go", "Lead: g.lead, ", ""}},
+		"a late backlog stays in a wave": {by("lab/detsim", "TestOnlyALateBacklog"),
+			edit{"core/replica/feedspace.go", "l != nil && late &&", "l != nil && late && false &&"}},
+		"parts in a gap are awaited": {by("ops/feed/order", "TestPartsThatWereDropped"),
+			edit{"ops/feed/order/order.go", "\ts.dropPartsInGaps(sh)\n", ""}},
+		"a writer does not look at its place": {by("ops/feed", "TestNoSegmentCountsAsStored"),
+			edit{chain, "err = c.checkStored(ctx, sum)", "_ = sum"}},
+		"a bookmark has no digest": {by("ops/backup", "TestNoReaderGoesOnInARewrittenFeed"),
+			edit{reading, "feed.After(place, b.Segment-1, b.Digest)", `feed.After(place, b.Segment-1, "")`}},
+		"a base has no digest": {by("ops/backup", "TestABaseOfAnotherFeedIsNone"),
+			edit{"ops/backup/tie.go", "m.Segment, m.Tied().Digest)", `m.Segment, "")`}},
+		"expiries keep their leads": {by("ops/backup", "TestAStepOfTheClocksChangesNoRestore"),
+			edit{reading, "if known && c.HasLead && lead != c.Lead {", "if known && false {"}},
+		"a second region goes by its present lead": {by("ops/backup", "TestAStepOfEitherRegionsClocks"),
+			edit{"ops/follow/regionapply.go", "s.leads = r.current().OwnLeads", ""}},
+		"a reboot moves the past": {by("ops/backup", "TestARebootMovesNoDate"),
+			edit{"ops/clock/epochs.go", "leads[believed] = all[believed].Lead", "leads[believed] = all[len(all)-1].Lead"}},
+		"an undo takes later writes": {by("ops/backup", "TestAnUndoTouchesOnly"),
+			edit{until, "c.undo != nil && c.undo.precedes(step)", "c.undo != nil"}},
+		"a revival is no setback": {by("ops/backup", "TestASecondRegionIsRefilledAfterAStartFromSnapshots"),
+			edit{"ops/follow/setbacks.go", "return revived || ", "return revived && false || "}},
+		"pruning deletes the last base": {by("ops/backup", "TestPruningKeepsTheNewestBase"),
+			edit{"ops/backup/prune.go", "isBase := base != nil &&", "isBase := false && base != nil &&"}},
+		"a move out skips its last comparison": {by("ops/backup", "TestAMoveOutComparesTheKeys"),
+			edit{"ops/follow/outflow.go", "proof.complete(ctx), proof", "proof"}},
+		"no BITFIELD is noted": {by("ops/follow", "TestAStringThatAFailedBitfieldPads"),
+			edit{"ops/follow/paddings.go", `case name == "bitfield" &&`, `case false &&`}},
+		"refused keys are kept": {by("ops/backup", "TestKeysThatTheServerCallsExpired"),
+			edit{"ops/backup/s3.go", "renewKeys: keys.Invalidate", "renewKeys: func() {}"}},
+		"an archived file stops a series": {by("ops/backup", "TestASeriesGoesOnPastArchivedFiles"),
+			edit{"ops/backup/lenders.go", ", errors.Is(err, errArchived):", ":"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.caughtBy.catch(t, m.edit)
+		})
+	}
+}

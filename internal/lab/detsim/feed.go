@@ -46,6 +46,8 @@ type shipper struct {
 	rounds    uint32
 
 	reader feedReader
+	// takenAway is the last segment that the place has lost, or nil.
+	takenAway *feed.Header
 }
 
 // startFeed returns once every shard keeps its changes. No key may have been written before.

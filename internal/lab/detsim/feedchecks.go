@@ -182,13 +182,14 @@ func (w *world) checkGap(gap feed.Gap) {
 		r.silenced = true
 		return // every change still comes
 	}
+	explained := w.wentBackFor(gap)
 	r.unknown = append(r.unknown, gap.Hashes)
 	for shard, l := range w.ledgers {
 		if len(l.rebuilds) > 0 && w.spec.Hashes(shard, w.spec.BornAt(shard)).Overlaps(gap.Hashes) {
 			return
 		}
 	}
-	if w.reached[backlogDropped]+w.reached[placeReverted]+w.reached[cellRewound] == 0 && !r.silenced {
+	if w.reached[backlogDropped] == 0 && !explained && !r.silenced {
 		fail(feedHasGap, "%v", gap)
 	}
 }

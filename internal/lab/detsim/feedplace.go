@@ -11,6 +11,7 @@ import (
 	"github.com/spotkv/spotkv/internal/ops/backup"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
+	"github.com/spotkv/spotkv/internal/ops/feed/order"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -71,6 +72,11 @@ func (w *world) revertPlace(segments uint64) {
 		return
 	}
 	w.note(placeReverted, "to before segment %d", next-segments)
+	last, err := feed.At(&s.place.volume, next-1).ReadHeader(context.Background())
+	if err != nil {
+		fail("a segment cannot be read", "%v", err)
+	}
+	s.takenAway = last
 	for number := next - segments; number < next; number++ {
 		s.place.volume.Files.Delete(feed.Name(number))
 	}
@@ -81,6 +87,20 @@ func (w *world) revertPlace(segments uint64) {
 		w.readSegment()
 	}
 	r.confirmed = confirmed
+}
+
+// wentBackFor reports whether a gap is one that a reverted place or a start from snapshots makes.
+func (w *world) wentBackFor(gap feed.Gap) bool {
+	s := w.shipper
+	switch {
+	case gap.Why == order.WhyRewound:
+		return w.reached[cellRewound] > 0
+	case s.takenAway == nil:
+		return false
+	case gap.Why == order.WhyNoPart: // which a new shipper names for a part that lay in an earlier gap
+		return !s.reader.knows(gap.Hashes.First) && !s.reader.knows(gap.Hashes.Last)
+	}
+	return gap.Since <= s.takenAway.Latest
 }
 
 // awaitedNow is a command with `--until now`. It began when the first so many states had been confirmed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -28,6 +29,19 @@ func CheckSeries(ctx context.Context, place Storage, of cluster.ID, o Options) e
 	_, err := o.findSeries(ctx, place, of)
 	if errors.Is(err, errNoSeries) {
 		return nil
+	}
+	return err
+}
+
+// CheckUnbroken fails if the segments that a search of a place's feed finds end before its newest base. Some have then been deleted.
+func CheckUnbroken(ctx context.Context, place Storage, o Options) error {
+	base, _, err := NewestBase(ctx, place, o)
+	if base == nil {
+		return err
+	}
+	last, err := LastSegment(ctx, place, o)
+	if errors.Is(err, feed.ErrNone) || (err == nil && last.Number < base.Segment) {
+		return fmt.Errorf("%w: %s has segment %d, and lacks earlier ones. Only `spotkv prune` may delete them: put them back, or name a new place", ErrDamaged, place, base.Segment)
 	}
 	return err
 }

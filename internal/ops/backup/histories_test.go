@@ -295,3 +295,14 @@ func TestClocksThatAreBehindWhenAClusterIsLostShortenNoLifetime(t *testing.T) {
 	check(t, err)
 	wantSame(t, restored(t, moment), contentsOf(t, o.shard))
 }
+
+func TestAFeedWhoseFirstSegmentsAreDeletedIsNotBegunAgain(t *testing.T) {
+	o := newOrigin(t, 21)
+	o.run(2)
+	o.base()
+	check(t, backup.CheckUnbroken(t.Context(), o.place, twoAtOnce))
+	check(t, o.place.Delete(t.Context(), feed.Name(1)))
+	if err := backup.CheckUnbroken(t.Context(), o.place, twoAtOnce); !errors.Is(err, backup.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -7,7 +7,8 @@ import (
 )
 
 // firstRetry is the pause after a scheduled backup fails. It doubles with each further failure, up to the interval.
-const firstRetry = time.Minute
+// While a feed's readers wait for a base, it doubles only up to longestAwaitedRetry.
+const firstRetry, longestAwaitedRetry = time.Minute, 4 * time.Minute
 
 // ErrNotNow is the result of a Take that has left the backup to another process. It is no failure.
 var ErrNotNow = errors.New("the backup is not this process's to take")
@@ -19,7 +20,7 @@ type Schedule struct {
 	Covered func(context.Context) (time.Time, error)
 	// Take takes one backup.
 	Take func(context.Context) error
-	// Wake, if set, has it ask Covered again at once, unless it is waiting after a failure.
+	// Wake is set for the bases of a feed. It has it ask Covered again at once, unless it is waiting after a failure.
 	Wake <-chan struct{}
 	// Failed is told of each failure, and of the pause before the next try.
 	Failed func(err error, pause time.Duration)
@@ -29,7 +30,7 @@ type Schedule struct {
 func (s Schedule) Run(ctx context.Context) {
 	var retry time.Duration
 	for {
-		pause, err := s.catchUp(ctx)
+		pause, awaited, err := s.catchUp(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return
@@ -37,6 +38,9 @@ func (s Schedule) Run(ctx context.Context) {
 			retry, pause = 0, min(s.Every, firstRetry)
 		case err != nil:
 			retry = min(max(2*retry, firstRetry), s.Every)
+			if awaited {
+				retry = min(retry, longestAwaitedRetry)
+			}
 			pause = retry
 			s.Failed(err, pause)
 		default:
@@ -55,21 +59,21 @@ func (s Schedule) Run(ctx context.Context) {
 	}
 }
 
-// catchUp takes a backup if one is due, and returns the time until the next is.
-func (s Schedule) catchUp(ctx context.Context) (time.Duration, error) {
+// catchUp takes a backup if one is due, and returns the time until the next is. It also reports whether a feed lacks a base.
+func (s Schedule) catchUp(ctx context.Context) (pause time.Duration, awaited bool, err error) {
 	covered, err := s.Covered(ctx)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	// A backup from the future has a wrong date, and must not put off the next.
 	age := time.Since(covered)
 	if age >= 0 && age < s.Every {
-		return s.Every - age, nil
+		return s.Every - age, false, nil
 	}
 	began := time.Now()
 	failure := s.Take(ctx)
-	_, err = s.Covered(ctx)
-	return s.Every - time.Since(began), errors.Join(failure, err)
+	covered, err = s.Covered(ctx)
+	return s.Every - time.Since(began), s.Wake != nil && covered.IsZero(), errors.Join(failure, err)
 }
 
 // CoveredUntil returns the time before which every acknowledged write is in a series' newest whole backup.

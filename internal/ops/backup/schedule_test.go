@@ -47,3 +47,21 @@ func TestWhenScheduledBackupsBegin(t *testing.T) {
 		})
 	}
 }
+
+func TestABaseThatIsAwaitedIsTriedAgainWithinMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Hour)
+		defer cancel()
+		var longest time.Duration
+		Schedule{
+			Every:   6 * time.Hour,
+			Wake:    make(chan struct{}),
+			Covered: func(context.Context) (time.Time, error) { return time.Time{}, nil },
+			Take:    func(context.Context) error { return errors.New("a shard waits for its keys") },
+			Failed:  func(_ error, pause time.Duration) { longest = max(longest, pause) },
+		}.Run(ctx)
+		if longest != longestAwaitedRetry {
+			t.Errorf("it pauses for up to %v", longest)
+		}
+	})
+}

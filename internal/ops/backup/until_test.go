@@ -168,3 +168,13 @@ func TestASpoolKeepsEachShardsRecordsInOrder(t *testing.T) {
 		}
 	}
 }
+
+// A client is told that a=1 is saved, and only then writes b=1, whose leader's clock is two seconds behind.
+// The feed is the same as if it had written b first under right clocks, and then this moment is the true one.
+func TestOpenBugAMomentHasALaterWriteWithoutAnEarlierOneIfTheLeadersClocksDiffer(t *testing.T) {
+	h := newHistory(t)
+	h.ship(200, nil, feed.Step{h.set(150, "a=1")}, feed.Step{h.set(149, "b=1")})
+	if got := h.at(h.time(149), testOptions); got != "[a=0 b=1]" {
+		t.Errorf("the moment has %s: if the bug is fixed, require that", got)
+	}
+}

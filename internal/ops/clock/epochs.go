@@ -13,7 +13,7 @@ import (
 const (
 	// sameLead is how far two readings of one lead may differ.
 	sameLead cluster.Millis = 100
-	// Clocks that were behind for over longestDip count as having been set right.
+	// A lead that has lasted for longestDip is as well borne out as any earlier one.
 	longestDip cluster.Millis = 24 * 3_600_000
 	// mostEpochs bounds those that are kept for a cell.
 	mostEpochs = 64
@@ -50,25 +50,41 @@ func (all Epochs) With(r Reading) Epochs {
 	return append(all, Epoch{From: running, To: running, Lead: r.Lead})
 }
 
-// rightLeads returns the lead that each epoch should have had. Those never fall, and the last is taken to be right.
-func (all Epochs) rightLeads() []cluster.Millis {
-	leads := make([]cluster.Millis, len(all))
-	for i, e := range all {
-		leads[i] = e.Lead
-		if i == 0 || i == len(all)-1 {
-			continue
-		}
-		isBrief := e.To-e.From < min(all[i-1].To-all[i-1].From, longestDip)
-		comesBack := slices.ContainsFunc(all[i+1:], func(later Epoch) bool {
-			return later.Lead+sameLead >= leads[i-1] && later.From-e.From < longestDip
-		})
-		if e.Lead < leads[i-1] && comesBack && (isBrief || leads[i-1] != all[i-1].Lead) { // the clocks were behind for a while
-			leads[i] = leads[i-1]
+// weight returns how well a lead is borne out: by the time for which the clocks have had it, and most of all if they have it now.
+func (all Epochs) weight(lead cluster.Millis) (total cluster.Millis) {
+	if all[len(all)-1].has(lead) {
+		return 2 * longestDip
+	}
+	for _, e := range all {
+		if e.has(lead) {
+			total += max(e.To-e.From, 1)
 		}
 	}
-	for i := len(all) - 2; i >= 0; i-- {
-		if leads[i] > leads[i+1]+sameLead { // they were ahead
-			leads[i] = leads[i+1]
+	return min(total, longestDip)
+}
+
+// rightLeads returns the lead that each epoch should have had. A right lead never falls, and the last is taken to be right.
+// So it believes the heaviest series of epochs that never falls and ends with the last. Any other gets the nearest lead that fits in between.
+func (all Epochs) rightLeads() []cluster.Millis {
+	// heaviest is the weight of the best series that ends with an epoch, and earlier is the place of the one before it, or -1.
+	heaviest, earlier := make([]cluster.Millis, len(all)), make([]int, len(all))
+	for i, e := range all {
+		earlier[i] = -1
+		for j := range i {
+			if all[j].Lead <= e.Lead+sameLead && heaviest[j] >= heaviest[i] {
+				heaviest[i], earlier[i] = heaviest[j], j
+			}
+		}
+		heaviest[i] += all.weight(e.Lead)
+	}
+	leads := make([]cluster.Millis, len(all))
+	for believed := len(all) - 1; believed >= 0; believed = earlier[believed] {
+		leads[believed] = all[believed].Lead
+		for i := earlier[believed] + 1; i < believed; i++ {
+			leads[i] = min(all[i].Lead, all[believed].Lead)
+			if before := earlier[believed]; before >= 0 {
+				leads[i] = max(leads[i], all[before].Lead)
+			}
 		}
 	}
 	return leads
@@ -77,7 +93,7 @@ func (all Epochs) rightLeads() []cluster.Millis {
 // Spell returns the date that a reading should have had. The epochs must not be empty.
 func (all Epochs) Spell(r Reading) cluster.Millis {
 	running, last := r.Date-r.Lead, len(all)-1
-	if !r.HasLead || (last == 0 && all[0].has(r.Lead)) {
+	if !r.HasLead || (all[last].has(r.Lead) && (last == 0 || running >= all[last].From)) {
 		return r.Date
 	}
 	leads := all.rightLeads()

@@ -20,6 +20,8 @@ func TestAPastDateMovesOnlyIfTheClocksWereSetBack(t *testing.T) {
 		"behind for a while":     {{day, 0, 0, true}, {minute, -hour, 0, true}, {minute, 0, 0, true}},
 		"behind, in two steps":   {{day, 0, 0, true}, {minute, -hour, 0, true}, {2 * minute, -minute, 0, true}, {minute, 0, 0, true}},
 		"wrong, unwatched":       {{day, 0, 0, true}, {minute, -hour, 0, false}, {minute, hour, 0, false}, {minute, 0, 0, true}},
+		"ahead, then behind":     {{hour, 0, 0, true}, {minute, hour, 0, true}, {minute, -hour, 0, true}, {minute, 0, 0, true}, {hour, minute, minute, true}},
+		"behind in a young feed": {{minute, 0, 0, true}, {hour, -hour, 0, true}, {minute, 0, 0, true}},
 		"set back for good":      {{day, hour, 0, true}, {minute, 0, 0, true}},
 		"ahead, then a reboot":   {{day, 0, 0, true}, {minute, hour, 0, true}, {hour, 0, 0, true}, {hour, 2 * hour, 2 * hour, true}},
 		"a reboot that is ahead": {{day, 0, 0, true}, {minute, hour + minute, minute, true}, {hour, minute, minute, true}},

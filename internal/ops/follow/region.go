@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -315,7 +316,7 @@ func (r *Region) keepAlive(ctx context.Context) (err error) {
 			err = r.checkUnrecovered(ctx)
 		}
 		if err == nil && beats%beatsPerInspection == 0 {
-			err = r.checkClocks(ctx, new(r.current()))
+			err = cmp.Or(r.checkClocks(ctx, new(r.current())), r.tieClocks(ctx)) // the cluster may have been upgraded since it began
 		}
 	}
 	return err

@@ -375,7 +375,7 @@ func TestAPartThatIsNeverLoggedIsAGap(t *testing.T) {
 	_, s := m.halfCommitted()
 	s.prepared = nil
 	m.drain()
-	if len(m.gaps) != 1 || m.gaps[0].Why != whyNoPart {
+	if len(m.gaps) != 1 || m.gaps[0].Why != WhyNoPart {
 		t.Fatalf("silent: the gaps are %v", m.gaps)
 	}
 }

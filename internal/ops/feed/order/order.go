@@ -50,7 +50,7 @@ const (
 	WhyBegun   = "the feed begins here"
 	whyLeap    = "a shard was recovered, or had dropped changes that were not shipped in time, or its feed was off"
 	WhyRewound = "a shard has gone back to an earlier state, as when it starts from snapshots"
-	whyNoPart  = "a shard lacks its part of a transaction"
+	WhyNoPart  = "a shard lacks its part of a transaction"
 	WhySilent  = "a shard did not answer, and others have their parts of its transactions"
 )
 

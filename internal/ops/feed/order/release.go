@@ -100,7 +100,7 @@ func (s *Sequencer) dropMissingParts(sh *shard, now time.Duration) {
 	sh.awaited = slices.DeleteFunc(sh.awaited, func(t *txn) bool {
 		if t.lacks(sh) && sh.provenAt > t.seenAt && !slices.Contains(sh.prepared, t.id) {
 			if sh.gapAt == 0 {
-				s.nameGap(sh, whyNoPart, now)
+				s.nameGap(sh, WhyNoPart, now)
 			}
 			t.stopAwaiting(sh)
 			s.releaseIfWhole(t)
