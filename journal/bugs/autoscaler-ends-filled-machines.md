@@ -7,7 +7,8 @@ The same befell a machine whose drain was called off while AWS was slow.
 
 **Cause.** "It is empty" was a fact of the past by the time the cloud acted. Nothing kept it true.
 
-**Fix.** The cluster retires a machine before the autoscaler looks: see [the decision](../retiring-machines.md). A seed that only restarts or is slow is no longer ended either.
+**Fix.** The cluster retires a machine before the autoscaler looks: see [the decision](../retiring-machines.md). A seed is now ended only if an operator has drained it.
+At first that spared only live seeds, and a tester of the fix saw one ended 62 s into its reboot (`autoscaler_ends_a_rebooting_seed`). So a seed that is dead for good gets its replacement, and stays until an operator ends it.
 
 **Cost.** A round with removals asks for the status twice, and rewrites the atlas's row of each cell that it retires in. Below format 9 nothing is ended. A name cannot be used again for 15 minutes. None of that was timed.
 

@@ -34,6 +34,8 @@ Without the fix, `starved-boxes` has too many false verdicts on seeds 6 and 7 of
 
 Release 0.9's tests played `starved-pools` and `starved-boxes` only on seeds 1 and 2, which pass. [Other seeds](../changed-tests/reading-since-0.9.md) take starved machines for dead too often, in 0.9 as today.
 One seed of `starved-pools` also stalls a request for 1.27 s, against a limit of 1 s. No request fails. The cause was not sought.
-`TestOpenBugStarvedPoolsAreTakenForDeadAndStallRequests` and `TestOpenBugStarvedBoxesAreTakenForDead` show it.
 
 Since [takeover](../takeover.md), a gateway's verdict waits 600 ms, and it no longer cuts that short for a pool. `starved-boxes` then kept every limit on seeds 1 to 8. The nodes' cause is left.
+
+At release 0.10 all three expected failures passed in silence. Seeds 1 to 24 of both starved storms now keep every limit, though with up to 341 false verdicts, so `TestStarvedMachinesAreSeldomTakenForDead` demands that of the seeds it plays.
+`burst` showed the bug on 2 of those 24 seeds. Its test keeps its demands on the first eight, and then plays on until the bug shows.

@@ -3,22 +3,12 @@ package detsim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 )
 
 // calmSeeds are the first seeds of each storm, on which it must keep every limit.
 const calmSeeds = 2
-
-// stormBug is an open bug: limits that a storm misses on some seeds. Its other checks must hold on them all.
-type stormBug struct {
-	storm  string
-	limits []string
-	// It is played on the seeds from first to last, and must keep every limit on leastKept of them.
-	first, last uint64
-	leastKept   int
-}
 
 // playStorm returns the checks that did not hold on a seed.
 func playStorm(storm Storm, seed uint64) []Failure {
@@ -49,51 +39,54 @@ func TestABusyCellReturnsToCalm(t *testing.T) {
 	}
 }
 
-// show plays the bug's seeds, and skips the test if any of them misses one of its limits.
-func (b stormBug) show(t *testing.T) {
-	onlyWithAllSeeds(t)
-	t.Parallel()
-	storms, err := StormsNamed([]string{b.storm})
+// stormSeeds is how many seeds of a storm are played at once.
+const stormSeeds = 8
+
+// playStorms returns the checks that did not hold, for each of some seeds.
+func playStorms(t *testing.T, name string, first, last uint64) [][]Failure {
+	storms, err := StormsNamed([]string{name})
 	if err != nil {
 		t.Fatal(err)
 	}
 	var players sync.WaitGroup
-	results := make([][]Failure, b.last-b.first+1)
+	results := make([][]Failure, last-first+1)
 	for i := range results {
-		players.Go(func() { results[i] = playStorm(storms[0], b.first+uint64(i)) })
+		players.Go(func() { results[i] = playStorm(storms[0], first+uint64(i)) })
 	}
 	players.Wait()
+	return results
+}
 
-	var misses []string
-	kept := 0
-	for _, failures := range results {
-		if len(failures) == 0 {
-			kept++
+// About one seed in eight shows it. The first eight must keep every other limit, and three of them all.
+func TestOpenBugAnOverloadedCellTakesALiveMachineForDead(t *testing.T) {
+	onlyWithAllSeeds(t)
+	t.Parallel()
+	shows := func(f Failure) bool { return f.Check == falseDeaths }
+	results := playStorms(t, "burst", 1, stormSeeds)
+	failures := slices.Concat(results...)
+	for _, f := range slices.DeleteFunc(slices.Clone(failures), shows) {
+		t.Errorf("%s: %s", f.Check, f.Detail)
+	}
+	if kept := slices.DeleteFunc(results, func(failures []Failure) bool { return len(failures) > 0 }); len(kept) < 3 {
+		t.Errorf("only %d of %d seeds keep every limit", len(kept), stormSeeds)
+	}
+	for last := uint64(stormSeeds); !slices.ContainsFunc(failures, shows); last += stormSeeds {
+		if last >= 10*stormSeeds {
+			t.Fatal("the bug no longer shows: make this an ordinary test")
 		}
-		for _, f := range failures {
-			if slices.Contains(b.limits, f.Check) {
-				misses = append(misses, f.Check+": "+f.Detail)
-			} else {
+		failures = slices.Concat(playStorms(t, "burst", last+1, last+stormSeeds)...)
+	}
+	t.Skipf("expected to fail (journal/bugs/false-verdicts-in-a-burst.md): %s", failures[slices.IndexFunc(failures, shows)].Detail)
+}
+
+func TestStarvedMachinesAreSeldomTakenForDead(t *testing.T) {
+	onlyWithAllSeeds(t)
+	for _, name := range []string{"starved-pools", "starved-boxes"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, f := range slices.Concat(playStorms(t, name, calmSeeds+1, stormSeeds)...) {
 				t.Errorf("%s: %s", f.Check, f.Detail)
 			}
-		}
+		})
 	}
-	if kept < b.leastKept {
-		t.Errorf("only %d of %d seeds keep every limit, and %d must", kept, len(results), b.leastKept)
-	}
-	if len(misses) > 0 {
-		t.Skipf("expected to fail (journal/bugs/false-verdicts-in-a-burst.md):\n%s", strings.Join(misses, "\n"))
-	}
-}
-
-func TestOpenBugAnOverloadedCellTakesALiveMachineForDead(t *testing.T) {
-	stormBug{storm: "burst", limits: []string{falseDeaths}, first: 1, last: 8, leastKept: 3}.show(t)
-}
-
-func TestOpenBugStarvedPoolsAreTakenForDeadAndStallRequests(t *testing.T) {
-	stormBug{storm: "starved-pools", limits: []string{starvedAsDead, stalledLong}, first: calmSeeds + 1, last: 8, leastKept: 2}.show(t)
-}
-
-func TestOpenBugStarvedBoxesAreTakenForDead(t *testing.T) {
-	stormBug{storm: "starved-boxes", limits: []string{starvedAsDead}, first: calmSeeds + 1, last: 8, leastKept: 2}.show(t)
 }

@@ -245,9 +245,9 @@ func (p *Policy) removals(pool *pool, size int, sound bool) (steps []Step) {
 		why := ""
 		switch {
 		case size-len(steps) <= pool.Min: // the cloud would refuse
+		case p.Seeds.mayInclude(m.node) && !m.node.Draining: // it may only be rebooting or slow, and its address cannot be bought again
 		case sound && (m.node.Gone || m.node.Fenced):
 			why = "it is dead, and no shard needs it"
-		case p.Seeds.mayInclude(m.node) && !m.node.Draining: // it may only be restarting, or slow
 		case !isLost(m.node) && m.node.Replicas == 0:
 			why = "it is leaving, and empty"
 		}

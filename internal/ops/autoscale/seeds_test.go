@@ -83,6 +83,8 @@ func TestASeedThatRestartsIsNotEnded(t *testing.T) {
 		seed := w.addSeeds("steady2", 1, loops)[0]
 		seed.Deadline, seed.Replicas = 1, 0
 		w.run(time.Minute, loops...)
+		seed.Deadline, seed.Silent, seed.Gone = 0, true, true
+		w.run(10*time.Minute, loops...)
 		if !slices.Contains(w.machines, seed) || seed.Retired {
 			t.Error("the seed was retired or ended")
 		}
