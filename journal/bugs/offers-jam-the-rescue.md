@@ -131,3 +131,38 @@ At 2 Mbit/s none was lost, and none needed `recover`. In the simulation, 44, 7 a
 **What is left.** A link must carry one order and one copy for each shard within about half of the notice. The rest of it goes to the cell's own messages.
 
 **Test.** `TestHandoversWaitForTheFirstCopies`, with a planted bug, and `offers_jam_the_rescue.py thin`.
+
+## Promotions took the links from the first copies
+
+**Found by** a model tester: `SHARDS=1400 offers_jam_the_rescue thin` lost 61 and 3 shards.
+
+**What filled the links.** This time each new machine's packets were sorted by connection, and its replicas counted every two seconds. The copies were under a quarter of what it received.
+A shard cost its link 4.4 kB, most of it after the copy: the promotion, the end of the joint configuration, the drop of the old voter, and a report of each to the planner, which was one of the three.
+At half time a sixth of the shards still had no copy. The handovers then began, and the copies nearly stopped.
+
+**Fix.** While over 100 small shards on a doomed node have no member that outlasts it, and their number falls, its leaders leave each new copy a learner and keep their leads (`rescue/crowd.go`).
+They then go on in turn. Shards of 8 KiB or more on average are left as they were, since their messages matter little beside their rows. Parking never waits.
+
+These are runs of 1,400 shards at 1 Mbit/s, on four cores of a machine whose load was 50 to 170. The last figure does not count the lost shards.
+
+| Try | Lost | Need `recover` |
+|---|---|---|
+| Before | 176, 78 | 412, 628 |
+| Promotions put off | 459 | 886 |
+| And no offers to a learner that has been admitted | 0, with the last copies made after 24 s | 1,238 |
+| And an admission ends a learner's count as leaderless | 0, with the last after 12 s | 834 |
+| **And the leaders go on in turn** | 0 in four runs | 815 in the one that was counted |
+
+**The wrong guess** was that promotions were all. A promotion had also ended the offers of a salvage to that machine, so without it each shard drew sixteen.
+Most were due to the question with which every new replica starts. It asks all members for the leader, and each of those then took it for cut off for four seconds.
+When all leaders went on at once, the simulation showed thousands of pre-votes for four seconds, as pings queued behind the promotions.
+
+With replacements that come too late for all 1,000 shards (`late_offers_slow_the_rescue`), 49 were lost in place of 242 with `LEFT=6.5`, and 226 in place of 470 with `MBIT=3`. Those are one run each.
+
+**Cost.** Where the links are too thin for all, more shards need `recover`, as the table shows. With 1,000 shards none did at 2 or 4 Mbit/s, before or after. At 1 Mbit/s 473 did before and 361 after. Those were one run each, before the last row.
+In the simulation, between 30 and 140 kB/s, about 4% fewer shards had a leader at the deadline. Neighbouring rates differ by more than that.
+
+**What is left.** A first copy still costs its link about 2.5 kB. So three links of 1 Mbit/s should take some 3,000 empty shards in a notice, which was not tried.
+The simulation loses as many as before under 12 kB/s: 87 of 400 at 10 kB/s. There the leaders reach next to no shard, so this rule does not help.
+
+**Test.** `TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne`, with two planted bugs, and the script. `TestHandoversWaitForTheFirstCopies` now also plays shards that are too large for this rule.

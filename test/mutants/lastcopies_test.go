@@ -15,6 +15,10 @@ var lastCopyMutants = []struct {
 	}, edit{"core/replica/floor.go", "return min(keep, f.index)", "return keep"}},
 	{"handovers take the link from the first copies", []catcher{simulated("TestHandoversWaitForTheFirstCopies", "have no copy")},
 		edit{"core/replica/rescue/backlog.go", "b.early = left > 0 &&", "b.early = false &&"}},
+	{"promotions take the link from the first copies", []catcher{simulated("TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne", "were promoted")},
+		edit{"core/replica/rescue/crowd.go", "return (c.waits || ", "return (false || "}},
+	{"a new replica's first question brings offers", []catcher{simulated("TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne", "offers came")},
+		edit{"core/replica/rescue/carrier.go", "delete(s.state.leaderless, of)", "delete(s.state.leaderless, 0)"}},
 	{"the last copies leave", []catcher{
 		story("salvage_of_the_last_copies", "no replica [6 7]"), simulated("TestTheLastCopiesAreSalvaged", "a saved write died"),
 	}, edit{"core/replica/rescue/salvage.go", "if n.now < v.next {", "if true {"}},

@@ -28,11 +28,13 @@ type backlog struct {
 // to show their pace. That begins again whenever they get twice the refuges.
 func (n *Node) MeasureBacklog() {
 	left, refuges := 0, 0
+	var leftBytes int64
 	if n.self().Doomed() {
 		for i := range n.shards.Len() {
 			s := n.shards.RescueAt(i)
 			if s.group.Running() && s.endsWithNode() {
 				left++
+				leftBytes += s.bytes()
 			}
 		}
 		for _, p := range n.roster.Known() {
@@ -49,11 +51,18 @@ func (n *Node) MeasureBacklog() {
 	spent, remains := n.now-b.since, n.self().Deadline.Sub(n.time)-roster.ParkAhead
 	b.early = left > 0 && refuges > 0 && spent < remains
 	b.late = left > 0 && spent >= max(remains/3, move.OfferTime) && time.Duration(left)*spent > time.Duration(b.peak-left)*remains
+	if refuges == 0 {
+		left = 0 // none of them needs a link yet
+	}
+	n.crowd.measure(left, leftBytes, n.now, remains)
 }
 
 // KeepsLeads reports whether this doomed node is to put off handing over its leads. A leader sends five times what a follower
 // does, so on a refuge it would take the link from the first copies of other shards. Those have half of the time to themselves.
-func (n *Node) KeepsLeads() bool { return n.backlog.early && !n.self().Ailing && !n.self().Slow }
+// Those of a crowd have it for as long as they get on.
+func (n *Node) KeepsLeads() bool {
+	return (n.backlog.early || n.crowd.waits) && !n.self().Ailing && !n.self().Slow
+}
 
 func (n *Node) isRefuge(p *roster.Peer) bool {
 	return !p.Silent() && p.Horizon().Add(-roster.ParkAhead) > n.self().Deadline

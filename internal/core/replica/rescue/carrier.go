@@ -48,7 +48,9 @@ func (s *Shard) doomed(c *cluster.Config) cluster.MemberSet {
 }
 
 // notWorthAnOffer returns the machines that a shard with a leader is not offered to: those that outlast its members by moments
-// at most. A member is offered it if it has asked for a leader, or outlasts the voters and may have no replica to ask with.
+// at most. A member is offered it if it has asked for a leader, or may have no replica to ask with,
+// and outlasts the members that have one. Those are the voters, and the learners that have been admitted.
+// While a crowd waits, every learner is left to its leader.
 func (s *Shard) notWorthAnOffer() (nodes []cluster.NodeID) {
 	var members, voters cluster.Millis
 	for _, m := range s.config.Members {
@@ -57,7 +59,7 @@ func (s *Shard) notWorthAnOffer() (nodes []cluster.NodeID) {
 			continue
 		}
 		members = max(members, p.Horizon())
-		if m.Role != cluster.Learner {
+		if m.Role != cluster.Learner || s.group.WasAdmitted(m.ID) || s.node.crowd.waits {
 			voters = max(voters, p.Horizon())
 		}
 	}
@@ -135,6 +137,9 @@ func (s *Shard) OnLeaderSought(by cluster.NodeID) {
 	s.state.leaderless[by] = s.node.now + wordHolds
 	s.Rouse()
 }
+
+// OnAdmission takes in that a leader has admitted a member. That answers the question with which every new replica starts.
+func (s *Shard) OnAdmission(of cluster.NodeID) { delete(s.state.leaderless, of) }
 
 // FollowsLeader reports whether the replica needs no offered copy, since its own leader can bring it up to date.
 // A replica of an earlier term may only be waiting for a machine that no longer leads.

@@ -11,6 +11,7 @@
 //	carrier.go       doing that under a leader that cannot move its shard
 //	busy.go          sparing machines that refuse such offers for now
 //	backlog.go       seeing that leaders will not move all of a node's shards in time
+//	crowd.go         giving thin links to the first copies of many small shards, before the rest of their moves
 //	spare.go         a second copy of a shard that is parked on one machine, which sparefeed.go keeps current
 //	timeouts.go      every duration, with its reason
 //
@@ -50,6 +51,8 @@ type Group interface {
 	// Hollow means that the replica cannot serve its rows, and Salvageable that it has some that a recovery could read.
 	Hollow() bool
 	Salvageable() bool
+	// WasAdmitted reports whether the log has an admission of a member, which shows that it has had a replica.
+	WasAdmitted(member cluster.ReplicaID) bool
 	// Send signs a message and sends it to member m.To. SendTo is for a node that is no member.
 	Send(m wire.ShardMessage)
 	SendTo(node cluster.NodeID, m wire.ShardMessage)
@@ -102,6 +105,7 @@ type Node struct {
 	lastCall lastCall
 	busy     busyList
 	backlog  backlog
+	crowd    crowd
 }
 
 // NewNode returns a node with no rescues. LogMemory is the bytes of log that it keeps in memory.

@@ -25,6 +25,8 @@ const (
 	// planEach is the time between two plans, for each shard that they look at. So planning takes a fixed share of the processor.
 	planEach = 200 * time.Microsecond
 
+	// stalledAfter is how long no shard may have got its first copy, before the others cease to wait for those.
+	stalledAfter = 2 * time.Second
 	// copyGap is how long each further salvaged copy waits, so that every shard's first has found its room before.
 	copyGap = time.Second
 	// voterOrderGap is about the time between two of a node's orders to voters.
