@@ -11,6 +11,6 @@ A follower took 4.5 s to repeat such a push.
 A record's size is estimated before it is made. A client's request whose records would pass 18 MiB is refused and changes nothing, where it made a gap.
 
 **Cost.** With the feed on, a request that writes between 18 and 24 MiB is refused. Across shards, edits count toward the limit on written rows beside the rows themselves.
-The push above now takes 245 KB of lines with the shorter key. With the longer one the largest node held 82 MiB.
+The push above now takes 245 KB of lines with the shorter key. With the longer one the largest node held 82 MiB. A follower applied it in 0.08 s, in one run on a busy machine.
 
 **Tests.** `TestARecordIsAboutAsLargeAsItsWrite`, `TestARequestTooLargeForTheFeedIsRefused`, `feed_edits_crash_every_leader` and `small_write_makes_feed_gap`.

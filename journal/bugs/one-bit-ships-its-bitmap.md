@@ -9,4 +9,7 @@ A `SET` always gives the whole value, so a consumer of cached documents sees no 
 
 **Cost.** A consumer must apply `edit` lines to strings too. An export puts off the expiry of long strings until its cut-over, as it does for collections. It needs format 9.
 
+**A bug that this bred.** A move out's comparison, written at the same time, took every string's expiry for true. So one long string with a lifetime barred the cut-over for good, as a model tester found.
+Both now ask one function. `long_string_bars_a_move_out` and `TestAnExportHasEachChangeOnceThroughKillsAndLateRenewals` show it.
+
 **Tests.** `TestAChangeToAPartOfALongStringShipsOnlyThatPart`, in which each of eight such commands takes under 200 bytes. `TestTheFeedRebuildsEveryKey` and the mixed checks of the feed now draw them too.

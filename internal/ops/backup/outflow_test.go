@@ -102,7 +102,7 @@ func (o *origin) ask(db command.DB, words ...string) resp.Value {
 
 func eachOriginKey(visit func(db command.DB, key string)) {
 	for _, db := range []command.DB{0, 3} {
-		for _, prefix := range []string{"n", "t", "l", "{h}", "z", "x", "big"} {
+		for _, prefix := range []string{"n", "t", "l", "{h}", "z", "x", "big", "page"} {
 			for i := range 4 {
 				visit(db, fmt.Sprint(prefix, i))
 			}
@@ -119,7 +119,9 @@ func describeKey(s *rdbtest.Server, key string) string {
 func TestAnExportHasEachChangeOnceThroughKillsAndLateRenewals(t *testing.T) {
 	o := newOrigin(t, 7)
 	e := newExit(t, o)
+	o.ask(0, "set", "page0", strings.Repeat(".", command.LeastPatchedBytes), "px", "1000")
 	o.base()
+	o.ask(0, "append", "page0", "more")
 	o.run(5)
 	eachOriginKey(func(db command.DB, key string) {
 		o.ask(db, "hpexpireat", key, "3996000000002", "fields", "4", "0", "1", "2", "3")

@@ -36,6 +36,8 @@ type digest struct {
 	padding int
 	// fieldExpiry is the mean of the fields that have one.
 	expiry, fieldExpiry float64
+	// shortString means that an export gives the key its true lifetime at once.
+	shortString bool
 	// rough means that the key was too large for DUMP, so that sum and fieldExpiry are not known.
 	rough bool
 }
@@ -48,7 +50,7 @@ func digestOf(e *command.Entry) (d digest) {
 	if len(e.Values) == 0 {
 		return d
 	}
-	d = digest{kind: e.Kind, expiry: float64(e.Expiry)}
+	d = digest{kind: e.Kind, expiry: float64(e.Expiry), shortString: !putsOff(e)}
 	var text, group, consumer []byte
 	var timed float64
 	for m := range slices.Chunk(e.Values, e.Kind.Stride()) {

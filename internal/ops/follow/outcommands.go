@@ -37,9 +37,14 @@ func putOff(at cluster.Millis) []byte {
 
 func isPutOff(at cluster.Millis) bool { return at >= putOffBy && at < putOffBy+putOffBelow }
 
+// putsOff reports whether the lifetime of an entry's key is put off.
+func putsOff(e *command.Entry) bool {
+	return e.Kind != command.StringEntry || (len(e.Values) > 0 && len(e.Values[0]) >= command.LeastPatchedBytes)
+}
+
 // bringBackEntry ends putOff in a key that has been read from the server.
 func bringBackEntry(e *command.Entry) {
-	if e.Kind != command.StringEntry && isPutOff(e.Expiry) {
+	if putsOff(e) && isPutOff(e.Expiry) {
 		e.Expiry -= putOffBy
 	}
 	for i := 2; i < len(e.Values) && e.Kind == command.TimedHashEntry; i += 3 {
@@ -55,6 +60,7 @@ local absent = KEYS[1] .. ':absent'
 redis.call('scan', 0, 'count', 1)
 redis.call('pexpiretime', absent)
 redis.call('type', absent)
+redis.call('strlen', absent)
 redis.call('pexpireat', absent, 1)
 redis.call('del', absent)
 if ARGV[1] == '1' then
@@ -126,7 +132,7 @@ func (b *outBatch) addEntry(e *command.Entry) error {
 	case e.Kind == command.StringEntry && e.Expiry == 0:
 		b.run(e.DB, "set", e.Name, e.Values[0])
 		return nil
-	case e.Kind == command.StringEntry && len(e.Values[0]) >= command.LeastPatchedBytes:
+	case e.Kind == command.StringEntry && putsOff(e):
 		b.run(e.DB, "set", e.Name, e.Values[0], []byte("pxat"), putOff(e.Expiry))
 		return nil
 	case e.Kind == command.StringEntry:

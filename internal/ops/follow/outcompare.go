@@ -245,7 +245,7 @@ func (p *Proof) asExported(k key, d digest, leads *clock.Leads) digest {
 	if d.fieldExpiry != 0 {
 		d.fieldExpiry += step
 	}
-	if d.kind != command.StringEntry && isPutOff(cluster.Millis(d.expiry)) {
+	if !d.shortString && isPutOff(cluster.Millis(d.expiry)) {
 		d.expiry = float64(putOffBy + putOffBelow)
 	}
 	return d
