@@ -45,6 +45,9 @@ type run struct {
 	retirement, shutAt uint64
 	doorSeen           chan uint64
 
+	// switching counts the calls under way that turn a shard's feed on.
+	switching sync.WaitGroup
+
 	// answers is filled by the cluster's goroutine, which must never wait.
 	inbox    sync.Mutex
 	answers  []answer
@@ -220,7 +223,9 @@ func (r *run) take(a answer, at time.Duration) error {
 	err := r.sequencer.Take(a.ask, &page, at)
 	switch {
 	case errors.Is(err, order.ErrOff):
+		r.switching.Add(1)
 		r.Cluster.Submit(switchCall(cluster.Point(a.ask.Hash), r.id, func(result router.Result) {
+			defer r.switching.Done()
 			result.Body = slices.Clone(result.Body)
 			r.post(answer{ask: a.ask, switched: true, Result: result})
 		}))

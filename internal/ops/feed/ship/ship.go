@@ -243,6 +243,9 @@ func (s *Shipper) ship(ctx context.Context, id change.FeedID) error {
 	defer cancel()
 	go r.watchDoor(ctx)
 	err = r.loop(ctx)
+	if ctx.Err() == nil { // if the feed has ended, none of those calls may land after the shards' release
+		r.switching.Wait()
+	}
 	if errors.Is(err, feed.ErrForked) {
 		return fmt.Errorf("%w: %w", errMoved, err)
 	}
