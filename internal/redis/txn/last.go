@@ -36,15 +36,26 @@ func (a *attempt) crowdedPart() (last *part) {
 }
 
 // leaveLongQueue takes an attempt's mark from the shard that is to go last, and reports whether it did. A try that holds no lock needs no turn.
-// But it may find its keys locked by a later ticket, so a job that has given way before stays in the queue.
+// But it may find its keys locked by a later ticket, so a job that has given way twice stays in the queue. So does one whose other
+// queues are nearly as long: many later tickets then send all their tries together, and lock those keys.
 func (a *attempt) leaveLongQueue() bool {
 	last := a.crowdedPart()
-	if last == nil || a.conflicts > 1 {
+	if last == nil || a.conflicts > 1 || a.aheadElsewhere(last) > wire.NearTurn/2 {
 		return false
 	}
 	a.visits[last.index].marked = false
 	a.stream.submit([]ask{a.mark(last, nil)}, 1, always, func() {})
 	return true
+}
+
+// aheadElsewhere counts those that came before an attempt in the queues of all its parts but one.
+func (a *attempt) aheadElsewhere(except *part) (ahead int) {
+	for i := range a.visits {
+		if i != except.index {
+			ahead += a.visits[i].ahead
+		}
+	}
+	return ahead
 }
 
 // tryInTurn sends one part its try once all the others have saved theirs.

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"slices"
 	"strconv"
 	"sync"
@@ -138,31 +139,38 @@ func TestAQuietTrainTakesTwoRoundsAndItsEndsRide(t *testing.T) {
 	})
 }
 
-// A request gives way at most twice: before it has a ticket, and after it has left the longer of two queues.
-// The queues are even but at the start and at the end. In about one order of 75, one gateway gives way at both.
+var orders = flag.Int("orders", 20, "how many orders of goroutines TestGatewaysThatWantTheSameKeysTakeTurns plays")
+
+// A gateway gives way before it has a ticket, and perhaps once more, after it has left a queue that was much the longer.
 func TestGatewaysThatWantTheSameKeysTakeTurns(t *testing.T) {
-	for seed := range 3 {
-		synctest.Test(t, func(t *testing.T) {
-			const gateways, each = 16, 20
-			w := newTimedWorld(t, 8)
-			k := w.keysApart(2)
-			w.delay()
-			w.fixOrder(seed)
-			var group sync.WaitGroup
-			for g := range gateways {
-				other := w.anotherGateway(2 + g)
-				group.Go(func() {
-					for range each {
-						other.value(multi("incr "+k[g%2], "incr "+k[1-g%2]))
-					}
-					if counts := other.Counts(); counts.Conflicts > 2 || counts.Aborted > 0 {
-						t.Errorf("seed %d: %+v", seed, counts)
-					}
-				})
-			}
-			group.Wait()
-			w.want(one("incrby", k[0], "0"), strconv.Itoa(gateways*each))
-			w.atRest()
+	for order := range *orders {
+		t.Run(strconv.Itoa(order), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { takeTurns(t, order) })
 		})
 	}
+}
+
+func takeTurns(t *testing.T, order int) {
+	const gateways, each = 16, 20
+	w := newTimedWorld(t, 8)
+	k := w.keysApart(2)
+	w.delay()
+	w.fixOrder(order)
+	var group sync.WaitGroup
+	for g := range gateways {
+		other := w.anotherGateway(2 + g)
+		group.Go(func() {
+			for range each {
+				other.value(multi("incr "+k[g%2], "incr "+k[1-g%2]))
+			}
+			counts := other.Counts()
+			if counts.Conflicts > 2 || counts.Aborted > 0 {
+				t.Errorf("%+v", counts)
+			}
+		})
+	}
+	group.Wait()
+	w.want(one("incrby", k[0], "0"), strconv.Itoa(gateways*each))
+	w.atRest()
 }
