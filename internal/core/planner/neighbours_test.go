@@ -12,10 +12,12 @@ import (
 // threeCells are the planners of a cluster whose one shard belongs in cell 0.
 type threeCells [3]*rig
 
-func newThreeCells() (cells threeCells) {
+func newThreeCells() threeCells { return newThreeCellsOf(1) }
+
+func newThreeCellsOf(shards uint32) (cells threeCells) {
 	for cell := range cluster.CellID(3) {
 		self := cluster.NodeID(10*cell + 1)
-		r := &rig{Planner: New(cluster.Spec{ID: 1, Shards: 1, Cells: 1}, cell, self, rand.New(rand.NewPCG(1, 1)))}
+		r := &rig{Planner: New(cluster.Spec{ID: 1, Shards: shards, Cells: 1}, cell, self, rand.New(rand.NewPCG(1, 1)))}
 		var machines []cluster.Machine
 		for i := range 5 {
 			m := dozen.machine(self+cluster.NodeID(i), i)

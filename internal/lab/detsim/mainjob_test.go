@@ -116,6 +116,18 @@ func TestShortPipelinesDoNotCollapseOnUnevenHosts(t *testing.T) {
 	}
 }
 
+// Short pipelines keep the same limit on the same hosts.
+func TestOpenBugLongPipelinesOnSharedKeysAreSlowOnUnevenHosts(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(3); seed <= 10; seed++ {
+		seen, _ := mainJob{longest: 64, gateways: 64, uneven: true, length: 5 * time.Second}.play(t, seed)
+		if seen.failed > 0 || seen.at(0.99) > 400*time.Millisecond {
+			t.Skipf("expected to fail (journal/the-dip.md): seed %d: %v", seed, seen)
+		}
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
+
 func TestTheTailOfPipelines(t *testing.T) {
 	if *pipelineTable == 0 {
 		t.Skip("needs -pipeline-table")
@@ -139,6 +151,15 @@ func TestTransactionsOnAHotKeyDoNotCollapseOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	_, seen := mainJob{longest: 1, transactions: 1, rate: 3000, gateways: 64, syncTime: 10 * time.Millisecond, length: 4 * time.Second}.play(t, 1)
 	if seen.failed > 0 || seen.at(0.99) > 400*time.Millisecond {
+		t.Errorf("transactions have collapsed: %v", seen)
+	}
+}
+
+func TestTransactionsOnAHotKeyDoNotCollapseOnUnevenHosts(t *testing.T) {
+	costly(t)
+	t.Parallel()
+	_, seen := mainJob{longest: 1, transactions: 1, rate: 3000, gateways: 64, uneven: true, length: 5 * time.Second}.play(t, 1)
+	if seen.failed > 0 || seen.at(0.99) > time.Second {
 		t.Errorf("transactions have collapsed: %v", seen)
 	}
 }

@@ -122,3 +122,26 @@ func TestUrgentShardsMustComeFirst(t *testing.T) {
 		}
 	}
 }
+
+// A machine has gone, and starved hosts leave some shards unavailable in the last status. The count of their voters has found no majority lost.
+func TestOpenBugShardsThatAreSlowAtTheEndCountAsLostMajorities(t *testing.T) {
+	counted := func(unavailable int) float64 {
+		all := parts(1)
+		samples := all[0].Report.Samples
+		last := &samples[len(samples)-1]
+		last.Machines["gone"] = 1
+		last.Shards.Unavailable = unavailable
+		r, err := Merge(all)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return *r.Headline.MajorityLost
+	}
+	if lost := counted(0); lost != 0 {
+		t.Fatalf("with every shard available, %v majorities count as lost", lost)
+	}
+	if lost := counted(218); lost != 0 {
+		t.Skipf("expected to fail (journal/the-last-runs.md): %v majorities count as lost", lost)
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
