@@ -12,7 +12,6 @@ func TestCeleryFindsAResultInItsKeyOrOnItsChannel(t *testing.T) {
 			sub := dialSlow().block("select 2", "subscribe celery-task-meta-1")
 			reader := map[bool]func() *peer{true: dialSlow, false: dial}[sameGateway]()
 			reader.block("select 2", "get celery-task-meta-1").expect("+OK", "nil")
-			time.Sleep(10 * time.Millisecond)
 			dial().block("select 2", "set celery-task-meta-1 done", "publish celery-task-meta-1 done").expect("+OK", "+OK")
 			sub.expect("+OK", "*[$subscribe $celery-task-meta-1 1]", "*[$message $celery-task-meta-1 $done]")
 		})

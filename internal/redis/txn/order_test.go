@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -64,9 +65,11 @@ func (o *fixedOrder) admit() {
 	}
 }
 
+var otherOrder = flag.Int("order", 0, "play every test of a fixed order of goroutines in another")
+
 // fixOrder puts a world's requests, calls, answers and timers in a fixed order. It comes after any change of Intercept.
 func (w *world) fixOrder(seed int) {
-	order, intercept := &fixedOrder{seed: seed}, w.cluster.Intercept
+	order, intercept := &fixedOrder{seed: seed + *otherOrder}, w.cluster.Intercept
 	w.order = order
 	w.cluster.Intercept = func(call router.Call, apply func() router.Result) router.Result {
 		name := fmt.Sprint(call.Hashes(), xxhash.Sum64(call.Body))
