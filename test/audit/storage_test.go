@@ -66,7 +66,11 @@ func TestOneBadBlockCostsOneReplica(t *testing.T) {
 	c.awaitStandbys(shards)
 
 	before := c.holdings()[victim.ID]
-	files, _ := filesBySize(filepath.Join(victim.Data, "replicas", "tables"))
+	files, stored := filesBySize(filepath.Join(victim.Data, "replicas", "tables"))
+	sizes := map[string]int{}
+	for _, file := range files {
+		_, sizes[file] = filesBySize(file)
+	}
 	stopMoving := c.keepMoving()
 	for _, file := range files[len(files)/2:][:bad] {
 		flipMiddleBit(t, file)
@@ -85,8 +89,16 @@ func TestOneBadBlockCostsOneReplica(t *testing.T) {
 	c.awaitStandbys(shards)
 	after := c.holdings()[victim.ID]
 	copied := after.Received.Bytes - before.Received.Bytes
-	t.Logf("%d replicas were damaged; %d bytes were copied to a node that holds %d", damaged(), copied, after.Bytes)
-	if damaged() != bad || copied > after.Bytes*(2*bad-1)/shards {
+	// A mend writes its replica anew, and counts as no snapshot. So its cost shows in the files that are gone. Ordinary merges take a few more.
+	rewritten := 0
+	for file, size := range sizes {
+		_, err := os.Stat(file)
+		if err != nil {
+			rewritten += size
+		}
+	}
+	t.Logf("%d replicas were damaged; %d bytes were copied to a node that holds %d, and it wrote %d of %d anew", damaged(), copied, after.Bytes, rewritten, stored)
+	if damaged() != bad || copied > after.Bytes*(2*bad-1)/shards || rewritten > stored/4 {
 		t.Errorf("%d bad blocks cost more than their replicas", bad)
 	}
 	if _, err := os.Stat(filepath.Join(victim.Data, "replicas.aside")); err == nil || c.machine(victim.ID).PID != victim.PID {
