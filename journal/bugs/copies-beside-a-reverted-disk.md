@@ -19,7 +19,7 @@ Every disk has the same bytes in both, if the images were taken at the same mome
 **Cost.** After a power loss everywhere, one moved or copied disk keeps its shards down until its node is started with `--trust-copy`. Before, two could move. The status gives that advice.
 
 The same wait can follow a twin. If the twin was admitted before it gave way, the original counts as a copy until it is admitted again, which takes seconds. A power loss in that time needs `--trust-copy` on the original.
-Four of 1,200 seeds met such a wait. The simulation's operator now gives that flag (`trustCopies`), and every other check still applies.
+Four of 1,200 seeds met such a wait. The simulation's operator now gives that flag (`trustCopies`), only where its own count of the voters says that the tolerance needs it. Every other check still applies.
 
 **Test.** `TestCopiesAndTwoRevertedDisksNeverHideAWrite` tries every set. `TestCopiesAndRevertedDisksTogetherRollNothingBack` is the story, with a planted bug.
 `TestAPowerLossHealsThoughTwoDisksHaveMoved` required the unsafe election. It is now `TestAPowerLossHealsOnceTwoMovedDisksAreTrusted`.

@@ -48,7 +48,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/replica/revival.go", "upgraded := h.opened &&", "upgraded := false &&"}},
 		"twins of two histories give way": {simulated("TestTermImagesFromBeforeAnUpgradeElectAndRollNothingBack", "has given way"),
 			edit{"core/node/twin.go", " && r.now.Mono >= r.partedUntil", ""}},
-		"a node with a twin passes nothing by": {simulated("TestTermClonesThatNothingTellsApartRollNothingBack/at_once", "passes for a later stage"),
+		"a node with a twin passes nothing by": {simulated("TestAShardLeavesItsVersionOnceItsLeaderHasATwin", "passes for a later stage"),
 			edit{"core/node/twin.go", "if self.Outbid != r.passed {", "if false {"}},
 		"a replica follows a twin's revival at once": {catcher{"core/replica", "^TestAnAdmittedReplicaPutsOffARevival", "follows at once"},
 			edit{"core/replica/kinship.go", " || k.putsOff(r, m.Era)", ""}},

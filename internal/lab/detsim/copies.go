@@ -54,10 +54,7 @@ func (s *stage) startAllOnCopies() {
 // The faults avoid that, but cannot foresee that a twin which has given way is still admitted. No write may be lost by it.
 func (w *world) trustCopies() {
 	for _, m := range w.running() {
-		awaited := func(shard cluster.ShardID) bool {
-			s := m.replicas[shard]
-			return s != nil && w.takenForCopy(shard, s) && w.stopped(shard)
-		}
+		awaited := func(shard cluster.ShardID) bool { return w.stopped(shard) && w.mustDoubtCopy(shard, m) }
 		if m.twinned() || !slices.ContainsFunc(w.shards(), awaited) {
 			continue
 		}
@@ -68,4 +65,26 @@ func (w *world) trustCopies() {
 		m.trustCopy = false
 		w.await(operatorDelay, func() bool { return !slices.ContainsFunc(w.shards(), w.stopped) })
 	}
+}
+
+// mustDoubtCopy reports whether a machine is a shard's voter on a copy, and the shard has no other reason to wait than the tolerance:
+// all voters are there, and the copies are a minority, but a majority together with two that may have been reverted. It counts without the product's rule.
+func (w *world) mustDoubtCopy(shard cluster.ShardID, m *machine) bool {
+	voters, copies, doubtful, among := 0, 0, 0, false
+	for _, member := range w.ledger(shard).newest().Members {
+		if !votes(&member) {
+			continue
+		}
+		voters++
+		switch home, s := w.survivor(shard, &member, harm{}); {
+		case s == nil:
+			return false
+		case w.takenForCopy(shard, s):
+			copies++
+			among = among || home == m
+		case s.doubtful:
+			doubtful++
+		}
+	}
+	return among && 2*copies <= voters && 2*(copies+min(doubtful, 2)) > voters
 }

@@ -197,9 +197,14 @@ func TestCopiesAndRevertedDisksTogetherRollNothingBack(t *testing.T) {
 	}
 }
 
-// Three voters are moved to copies, one at a time. Later their first disks start, beside copies of the other two that lack a write.
+// Three voters are moved to copies, one at a time. Later their first disks start, beside copied or reverted disks of the other two that lack a write.
 // Those originals cannot know that they were replaced, but the only candidates that can win do.
 func TestADiskThatACopyHasReplacedIsNoOriginal(t *testing.T) {
+	startReplacedDisks(t, func(s *stage, rest *snapshots) { s.copied(rest) })
+	startReplacedDisks(t, func(*stage, *snapshots) {})
+}
+
+func startReplacedDisks(t *testing.T, prepare func(s *stage, rest *snapshots)) {
 	inCellOfSix(t, func(s *stage) {
 		voters := s.voters(s.shard)
 		taken := snapshot(voters[:3])
@@ -207,7 +212,8 @@ func TestADiskThatACopyHasReplacedIsNoOriginal(t *testing.T) {
 			s.moveDisks(voters[i:i+1], false)
 		}
 		s.count(1)
-		rest := s.copied(snapshot(slices.DeleteFunc(s.running(), func(m *machine) bool { return slices.Contains(taken.of, m) })))
+		rest := snapshot(slices.DeleteFunc(s.running(), func(m *machine) bool { return slices.Contains(taken.of, m) }))
+		prepare(s, rest)
 		taken.of, taken.images = slices.Concat(taken.of, rest.of), slices.Concat(taken.images, rest.images)
 		s.count(2)
 		for _, i := range taken.images { // no witness remembers the three

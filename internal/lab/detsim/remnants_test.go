@@ -72,13 +72,6 @@ func (c *cradle) recoverBesideABadBlock(half cluster.ShardID, row int, story fun
 	c.awaitHealth("after a recovery", healTime)
 
 	spoilt := cluster.RowHash(hole.Lo)
-	for _, shard := range c.shards() {
-		config := c.leader(shard).replicas[shard].replica.Config()
-		lost := slices.ContainsFunc(named, c.spec.Hashes(shard, config.Depth).Overlaps)
-		if lost != config.Recreated() {
-			fail("a recovery marks other shards than it takes keys from", "shard %d, of the hashes %x", shard, named)
-		}
-	}
 	touched := cluster.HashRange{First: spoilt, Last: cluster.RowHash(hole.Hi)}
 	for _, key := range keys {
 		hash := cluster.Hash([]byte(key))
@@ -95,6 +88,13 @@ func (c *cradle) recoverBesideABadBlock(half cluster.ShardID, row int, story fun
 			c.expect("a recovery gives up a key that has no row in the bad block", owner, "RPUSH "+key+" x", ":3")
 		default:
 			fail("a recovery names a key that is far from the bad block", "%s", key)
+		}
+	}
+	for _, shard := range c.shards() {
+		config := c.leader(shard).replicas[shard].replica.Config()
+		lost := slices.ContainsFunc(named, c.spec.Hashes(shard, config.Depth).Overlaps)
+		if lost != config.Recreated() {
+			fail("a recovery marks other shards than it takes keys from", "shard %d, of the hashes %x", shard, named)
 		}
 	}
 }
