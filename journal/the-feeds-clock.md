@@ -29,6 +29,10 @@ With right wall clocks no date ever moves. Otherwise a date is off by no more th
 **"A dip is an epoch below its neighbour."** The second version mended dips and peaks one by one. Clocks that went an hour ahead and then an hour behind moved all the earlier past by an hour. `feed_meets_clocks_and_places` showed that in its first run.
 
 **"The present lead is right."** A cluster may be lost while its clocks are behind. A restore then dropped 50 of 50 sessions. After a recent fall to a lead that the cell has never had, expiries now go by the higher one.
+That rule first looked only at the last step, so a further one of two seconds undid it. It now takes the highest lead of the last day.
+It also made followers load without end once clocks had been set *right*: each load took the doubted lead, and the check for drift refused it. A follower's own clock now settles the doubt.
+
+**"A segment's latest date is never before its cut."** A shipper that starts during an outage has read no clock, so `now` was taken for a moment long past. Such a segment now says so, and readers wait for another.
 
 **"Ten seconds of drift are harmless."** A reboot of six seconds made every later lock of six seconds vanish in the second region. The bound is now one second, and in doubt a follower chooses the longer lifetime.
 
@@ -41,7 +45,7 @@ With right wall clocks no date ever moves. Otherwise a date is off by no more th
 
 ## What is left
 
-- Below cluster format 9 no lead is stored, so a step of the nodes' clocks acts as in 0.10 until the upgrade ends. A wrong clock on a tool's machine does no harm at any format.
+- Below cluster format 9 no lead is stored, so a step of the nodes' clocks acts as in 0.10 until the upgrade ends. Nor can a segment say that its shipper has read no clock. A wrong clock on a tool's machine does no harm at any format.
 - While the clocks are behind, `--until` reads its time by those clocks. The command says that they were set back.
 - The line in which a live export shows its lag goes by its own clock. It decides nothing.
 - [Writes that are closer than the leaders' clocks agree](bugs/restore-orders-by-leaders-clocks.md).

@@ -17,6 +17,6 @@ If a key differs, the next export loads all keys again. Before it stops the writ
 
 **Cost.** The command reads all the data on both sides, and needs the export to be running meanwhile. That was not timed on a large cluster. A rerun after writes have stopped compares every key while they are stopped.
 
-**What is left.** A key that is too large for `DUMP` is compared by its type, length and expiry, and the command says so. A stranger's write to a key that has already been compared goes unseen.
+**What is left.** A key that is too large for `DUMP` is compared by its type, length and expiry, and the command says so. Fields that expire within ten seconds are not compared. A stranger's write to a key that has already been compared goes unseen.
 
 **Test.** `TestAMoveOutComparesTheKeys`, `restart_hides_evictions` and `export_forgets_evictions`.

@@ -17,6 +17,7 @@
 
 **Fix.** Each position now names its history. [Positions in the feed](../positions-and-histories.md) has the design, its cost and what is left.
 Its first serial kept a wrong clock's date, which a model tester found (`positions_fall_after_a_clock_step`).
+It also missed one position. A base knew its changes by the log's index, which a start from snapshots uses again, so it hid later writes (`base_hides_writes_after_snapshots`). It now has each shard's last change too.
 
 **Test.** `TestAStartFromSnapshotsMakesAGapAndAPowerLossMakesNone`, `TestAShardThatGoesBackMakesOneGapWhateverItsNumbersHaveReached`, `TestASecondRegionIsRefilledAfterAStartFromSnapshots`, `TestABaseOfAnotherFeedIsNone`,
 `TestNoReaderGoesOnInARewrittenFeed`, `TestNoSegmentCountsAsStoredBeneathAnUnmountedVolume`, `TestAReaderFailsAtTheEndOfTheFeedAndAgainFromThere` and `feed_meets_clocks_and_places`. The simulation unmounts and reverts the place.

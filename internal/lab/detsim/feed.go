@@ -48,6 +48,8 @@ type shipper struct {
 	reader feedReader
 	// takenAway is the last segment that the place has lost, or nil.
 	takenAway *feed.Header
+	// wentBack means that it has lost some since this shipper began.
+	wentBack bool
 }
 
 // startFeed returns once every shard keeps its changes. No key may have been written before.
@@ -71,6 +73,7 @@ func (w *world) bootShipper() {
 	s.router = router.New(router.Options{Session: cluster.NodeID(w.rand.Uint64()), Seeds: w.seedAddrs(), Hold: hold}, p, w.newRand())
 	p.logic = s.router
 	s.sequencer, s.writing = order.New(w.spec, feedID, s.budget), false
+	s.wentBack = false
 	s.place.bare = nil // a shipper waits until the place has its feed's id
 	var err error
 	s.chain, err = s.sequencer.Resume(ctx, &s.place)
@@ -194,7 +197,7 @@ func (w *world) cutSegment(p *process) {
 			return
 		}
 		err := s.chain.Write(context.Background(), segment)
-		if errors.Is(err, feed.ErrForked) {
+		if errors.Is(err, feed.ErrForked) && (s.place.bare != nil || s.wentBack) {
 			w.bootShipper()
 			return
 		}

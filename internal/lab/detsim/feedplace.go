@@ -76,7 +76,7 @@ func (w *world) revertPlace(segments uint64) {
 	if err != nil {
 		fail("a segment cannot be read", "%v", err)
 	}
-	s.takenAway = last
+	s.takenAway, s.wentBack = last, true
 	for number := next - segments; number < next; number++ {
 		s.place.volume.Files.Delete(feed.Name(number))
 	}

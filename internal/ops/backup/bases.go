@@ -114,8 +114,14 @@ func FolderName(folder Storage) string { return path.Base(filepath.ToSlash(folde
 
 // Has reports whether a whole backup has what a change did to the keys of a hash.
 func (m *Manifest) Has(c *change.Change, hash uint64) bool {
-	copied := &m.Shards[m.placeAt(hash)].Copied
-	return c.Index <= copied.Index || (c.Part != nil && slices.Contains(copied.Committed, c.Part.ID))
+	at := m.placeAt(hash)
+	copied, shard := &m.Shards[at].Copied, m.shardAt(at)
+	if c.Part != nil && slices.Contains(copied.Committed, c.Part.ID) {
+		return true
+	}
+	// A shard that starts from snapshots uses its log's indexes again. It gives a change's number again only behind a gap.
+	isLater := m.Cluster.BornAt(c.Shard) > m.Cluster.BornAt(shard) || (c.Shard == shard && c.Number > copied.LastChange)
+	return c.Index <= copied.Index && (copied.LastChange == 0 || !isLater)
 }
 
 // placeAt returns the place among the Shards of the one with a hash.

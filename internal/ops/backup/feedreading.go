@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/change"
@@ -191,6 +192,9 @@ func (r *FeedReading) pass(segment *feed.Segment, digest string) (*Stretch, erro
 	stretch := &Stretch{Segment: feed.Segment{Header: *segment.By(at.Leads), Steps: segment.Steps}, base: r.Base}
 	for _, step := range segment.Steps {
 		for i := range step {
+			if r.isPastBaseAndGap(&segment.Header, &step[i]) {
+				step[i].Index = math.MaxUint64
+			}
 			if err := redate(&step[i], at.Leads); err != nil {
 				return nil, err
 			}
@@ -203,6 +207,16 @@ func (r *FeedReading) pass(segment *feed.Segment, digest string) (*Stretch, erro
 	}
 	stretch.After = *at
 	return stretch, nil
+}
+
+// isPastBaseAndGap reports whether a change follows a gap since the base, and was made after that base was finished.
+// Its shard may have gone back, so that neither its index nor its number says that the base lacks it.
+func (r *FeedReading) isPastBaseAndGap(h *feed.Header, c *change.Change) bool {
+	if r.Base == nil || r.Base.Tie == nil || h.GapIn <= r.Base.Segment {
+		return false
+	}
+	date := h.Leads.Spell(c.Shard, clock.Reading{Date: c.Date, Lead: c.Lead, HasLead: c.HasLead})
+	return date > r.Base.finishedBy(h.Leads).Add(time.Second)
 }
 
 // redate spells a change's own date and its expiries by some leads.
@@ -227,7 +241,7 @@ func LastSegment(ctx context.Context, place Storage, o Options) (last *feed.Head
 // Now finds where a feed has every write that was acknowledged before a command began. It needs no clock but the feed's:
 // the segment after the next is cut later than that, so its Latest is a date that had not come when the command began.
 type Now struct {
-	// cutLater is that segment's number, and header is its header once it has come.
+	// cutLater is that segment's number. header is the first from there on whose shipper knew the time.
 	cutLater uint64
 	header   *feed.Header
 }
@@ -237,7 +251,7 @@ func NowAfter(last *feed.Header) *Now { return &Now{cutLater: last.Number + 2} }
 
 // ReachedBy is given each later segment in turn, and reports whether the feed up to there has all those writes.
 func (n *Now) ReachedBy(h *feed.Header) bool {
-	if h.Number == n.cutLater {
+	if n.header == nil && h.Number >= n.cutLater && !h.Untimed {
 		n.header = new(*h)
 	}
 	return n.header != nil && h.Through > n.header.By(h.Leads).Latest

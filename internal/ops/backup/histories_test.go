@@ -108,7 +108,10 @@ func TestAStepOfEitherRegionsClocksChangesNoLifetime(t *testing.T) {
 			synctest.Test(t, s.followFor)
 			o.runWithLead(leads.east)
 			s.setLeads(leads.west)
-			synctest.Test(t, s.followFor)
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(leads.west.Sub(0)) // or the running time would go back, as in a reboot
+				s.followFor(t)
+			})
 			s.setLeads(0)
 			s.wantAllAfterACutOver(t)
 		})
@@ -130,7 +133,9 @@ func (o *origin) image() (revert func()) {
 func (o *origin) consume(checkpoint string, to io.Writer) error {
 	until := changes.When{Time: time.UnixMilli(int64(originTime) + int64(o.serial))}
 	r := changes.Reader{Place: o.place, Since: changes.When{Start: true}, Until: until, Checkpoint: checkpoint, Deliver: changes.ToWriter(to), Tell: func(string) {}}
-	return r.Run(o.Context())
+	ctx, stop := context.WithTimeout(o.Context(), 20*time.Second)
+	defer stop()
+	return r.Run(ctx)
 }
 
 func TestNoReaderGoesOnInARewrittenFeed(t *testing.T) {
@@ -205,6 +210,16 @@ func TestNowIsAfterEveryFetchThatMayHaveBegunBeforeIt(t *testing.T) {
 	for i, through := range []cluster.Millis{1000, 2000, 2500, 2501} {
 		if reached := now.ReachedBy(&feed.Header{Number: 8 + uint64(i), Through: through, Latest: through + 500}); reached != (i == 3) {
 			t.Errorf("segment %d reaches it: %v", 8+i, reached)
+		}
+	}
+}
+
+func TestNowIsNotTakenFromAShipperThatHasReadNoClock(t *testing.T) {
+	now := backup.NowAfter(&feed.Header{Number: 7})
+	for i, h := range []feed.Header{{Latest: 1000, Untimed: true}, {Latest: 1000, Untimed: true}, {Through: 2000, Latest: 9000}, {Through: 9001, Latest: 9500}} {
+		h.Number = 8 + uint64(i)
+		if reached := now.ReachedBy(&h); reached != (i == 3) {
+			t.Errorf("segment %d reaches it: %v", h.Number, reached)
 		}
 	}
 }
@@ -305,4 +320,24 @@ func TestAFeedWhoseFirstSegmentsAreDeletedIsNotBegunAgain(t *testing.T) {
 	if err := backup.CheckUnbroken(t.Context(), o.place, twoAtOnce); !errors.Is(err, backup.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestClocksThatWereSetRightBeforeAFollowerBeganCostItNoSecondBase(t *testing.T) {
+	o := newOrigin(t, 22)
+	s := newSecond(o)
+	s.Intercept = nil
+	o.epochs, o.shard.Lead = nil, hour
+	o.base()
+	o.runWithLead(hour)
+	o.run(1)
+	synctest.Test(t, func(t *testing.T) {
+		loads, region := 0, s.region()
+		region.To.Tell = func(news string) { loads += strings.Count(news, "Loading") }
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer stop()
+		if err := region.Run(ctx); !errors.Is(err, context.DeadlineExceeded) || loads != 1 {
+			t.Fatalf("the follower ends with %v, after %d bases", err, loads)
+		}
+		s.want(t, contentsOf(t, o.shard), false)
+	})
 }

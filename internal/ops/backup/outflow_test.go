@@ -227,11 +227,14 @@ func TestAMoveOutComparesTheKeys(t *testing.T) {
 			o := newOrigin(t, 17)
 			e := newExit(t, o)
 			o.base()
-			for _, line := range []string{"set cart 1", "rpush jobs 1 " + strings.Repeat("2", 2000), "pexpireat jobs 3996000000001"} {
+			for _, line := range []string{"set cart 1", "rpush jobs 1 " + strings.Repeat("2", 2000), "pexpireat jobs 3996000000001",
+				"set long " + strings.Repeat("x", command.LeastPatchedBytes) + " pxat 3996000000001", "hset seen owner ann",
+			} {
 				o.do(line)
 			}
 			o.run(1)
 			e.catchUp(t)
+			e.Do("hsetex", "seen", "pxat", 1<<45+1, "fields", 1, "swept", 1) // as the export leaves a field that the cluster has removed since
 			if c.before != nil {
 				e.Do(c.before...)
 			}

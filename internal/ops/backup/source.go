@@ -81,6 +81,8 @@ type encoder interface {
 type Copied struct {
 	// Index is the position in the shard's log at which it was copied.
 	Index uint64 `json:"index"`
+	// LastChange is the number of its last change in the feed at that position, or zero if it keeps none or release 0.10 has copied it.
+	LastChange uint64 `json:"last_change,omitempty"`
 	// Committed has the transactions that were only prepared there, and whose changes the copy has all the same.
 	Committed []wire.TxnID `json:"committed,omitempty"`
 	// Depth is the shard's at that position.
@@ -296,6 +298,9 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 		return c, local(err)
 	}
 	c.Committed = committed
+	if f := from.state.Ledger.Feed; f != nil && f.ID != 0 {
+		c.LastChange = f.Offset + f.Last
+	}
 	c.Depth, c.Recovery = from.state.Config.Depth, from.state.Config.Recovery()
 	c.Events = command.EventKinds(from.state.Ledger.EventKinds())
 	span := SpanOf(at.Spec, at.Request.Shard, &from.state)

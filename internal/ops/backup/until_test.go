@@ -178,3 +178,16 @@ func TestOpenBugAMomentHasALaterWriteWithoutAnEarlierOneIfTheLeadersClocksDiffer
 		t.Errorf("the moment has %s: if the bug is fixed, require that", got)
 	}
 }
+
+func TestABaseHasNoChangeThatOnlyRepeatsOneOfItsIndexes(t *testing.T) {
+	m := newManifest(sampleSpec)
+	m.Shards[0].Copied = Copied{Index: 100, LastChange: 7}
+	child := sampleSpec.Child(0, 0)
+	for c, want := range map[*change.Change]bool{
+		{Number: 7, Index: 90}: true, {Number: 8, Index: 95}: false, {Number: 8, Index: 101}: false, {Shard: child, Number: 1, Index: 95}: false,
+	} {
+		if m.Has(c, 0) != want {
+			t.Errorf("it has change %d of shard %d at index %d: %v", c.Number, c.Shard, c.Index, !want)
+		}
+	}
+}

@@ -119,18 +119,19 @@ func (all Epochs) Spell(r Reading) cluster.Millis {
 	return running + min(max(r.Lead, leads[before]), leads[after])
 }
 
-// doubtfulFall returns by how much the lead has lately fallen to where it has never been. Either the clocks were ahead, or they are now behind.
-func (all Epochs) doubtfulFall() cluster.Millis {
-	last := len(all) - 1
-	present := all[last]
-	if present.To-present.From >= longestDip || slices.ContainsFunc(all[:last], func(e Epoch) bool { return e.has(present.Lead) }) {
-		return 0
+// doubtfulFall returns how far the lead is below one of the last day. Either the clocks were ahead then, or they are now behind.
+// An epoch does not count if the lead has come back from it to where it was before.
+func (all Epochs) doubtfulFall() (fall cluster.Millis) {
+	present := all[len(all)-1]
+	for _, e := range all {
+		if e.has(present.Lead) {
+			break
+		}
+		if present.To-e.To < longestDip {
+			fall = max(fall, e.Lead-present.Lead)
+		}
 	}
-	top := last
-	for top > 0 && all[top-1].Lead > all[top].Lead {
-		top--
-	}
-	return all[top].Lead - present.Lead
+	return fall
 }
 
 // Lenient returns the leads by which a copy of the cluster should get its expiries. In doubt, a lifetime had better be too long than too short.

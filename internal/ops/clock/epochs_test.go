@@ -51,6 +51,7 @@ func TestOnlyAFallToANewLeadLengthensLifetimes(t *testing.T) {
 		0:    {{Lead: 0}, {Lead: -9000}},
 		10:   {{Lead: 10}, {Lead: 9000}, {Lead: 10}},
 		5000: {{Lead: 0}, {Lead: 5000}, {Lead: 3000}, {Lead: -1000}},
+		3000: {{Lead: 3000}, {Lead: -9000}, {Lead: -7000}, {Lead: -9000}, {Lead: -7000}},
 		7000: {{Lead: 0}, {Lead: 7000}},
 		-500: {{Lead: 0}, {To: longestDip, Lead: -500}},
 	} {

@@ -44,8 +44,10 @@ type Header struct {
 	Number  uint64
 	Cluster cluster.ID
 	// This segment and the earlier ones have every write that was acknowledged before Through, and no change or gap dated after Latest.
-	// Latest is also no earlier than the moment at which the segment was cut. All dates are the cluster's.
+	// Latest is also no earlier than the moment at which the segment was cut, unless Untimed. All dates are the cluster's.
 	Through, Latest cluster.Millis
+	// Untimed means that the shipper had yet to read some cell's clock. It is written from cluster format 9 on.
+	Untimed bool `cbor:",omitempty"`
 	// Leads are those by which the header has its dates. Like Serial and Marks, they are written from cluster format 9 on.
 	Leads *clock.Leads `cbor:",omitempty"`
 	// Serial rises from segment to segment, from the date at which the feed began, and no faster than time. So it also rises from one feed to its successor.

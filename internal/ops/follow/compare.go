@@ -228,7 +228,7 @@ func (c *comparison) look(ctx context.Context, keys []key, first bool) error {
 		return c.catchUp(ctx)
 	})
 	sides.Go(func() (err error) {
-		ours, err = c.to.digests(ctx, keys)
+		ours, err = c.to.digests(ctx, keys, digestOf)
 		return err
 	})
 	if err := sides.Wait(); err != nil {

@@ -36,8 +36,6 @@ type digest struct {
 	padding int
 	// fieldExpiry is the mean of the fields that have one.
 	expiry, fieldExpiry float64
-	// shortString means that an export gives the key its true lifetime at once.
-	shortString bool
 	// rough means that the key was too large for DUMP, so that sum and fieldExpiry are not known.
 	rough bool
 }
@@ -50,7 +48,7 @@ func digestOf(e *command.Entry) (d digest) {
 	if len(e.Values) == 0 {
 		return d
 	}
-	d = digest{kind: e.Kind, expiry: float64(e.Expiry), shortString: !putsOff(e)}
+	d = digest{kind: e.Kind, expiry: float64(e.Expiry)}
 	var text, group, consumer []byte
 	var timed float64
 	for m := range slices.Chunk(e.Values, e.Kind.Stride()) {
@@ -112,8 +110,8 @@ func (d digest) mends(ours digest) bool {
 	return ours.rough || ((d.kind == command.StreamEntry || d.kind == command.SortedSetEntry) && (d.sum != ours.sum || d.untold != ours.untold))
 }
 
-// digests returns those of some keys in the cluster.
-func (t *Target) digests(ctx context.Context, keys []key) (map[key]digest, error) {
+// digests returns those of some keys in the cluster, as of makes them. That must be safe for concurrent use.
+func (t *Target) digests(ctx context.Context, keys []key, of func(*command.Entry) digest) (map[key]digest, error) {
 	var mu sync.Mutex
 	found := make(map[key]digest, len(keys))
 	note := func(k key, d digest) {
@@ -125,7 +123,7 @@ func (t *Target) digests(ctx context.Context, keys []key) (map[key]digest, error
 		read := func(some []key) error {
 			reply, err := t.call(ctx, shard, false, dumpBody(some))
 			if err == nil {
-				err = eachDumped(some, reply, func(k key, e *command.Entry) { note(k, digestOf(e)) })
+				err = eachDumped(some, reply, func(k key, e *command.Entry) { note(k, of(e)) })
 			}
 			if _, refused := errors.AsType[resp.Error](err); refused && len(some) == 1 {
 				d, err := t.roughDigest(ctx, some[0])

@@ -120,7 +120,7 @@ func TestKeysTooLargeForDumpAreFollowedAcrossTags(t *testing.T) {
 	}
 	must(t, b.play(b.start(), append(lines, "hpexpireat cart 4000000000000 fields 1 7", "pexpireat queue 4000000000000",
 		"zrangestore top board 0 9 rev", "sinterstore both online all", "rename queue jobs", "rename cart order")...))
-	found, err := b.digests(t.Context(), []key{{name: "board"}, {name: "all"}, {name: "jobs"}, {name: "order"}})
+	found, err := b.digests(t.Context(), []key{{name: "board"}, {name: "all"}, {name: "jobs"}, {name: "order"}}, digestOf)
 	for k, d := range found {
 		if !d.rough || d.length != members {
 			t.Errorf("%v is %+v, want it whole and too large for DUMP", k, d)

@@ -12,7 +12,6 @@ import (
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
-	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -86,7 +85,7 @@ func (p *Proof) narrow(ctx context.Context, took time.Duration) error {
 			return err
 		}
 		maps.DeleteFunc(p.suspects, func(k key, _ struct{}) bool { return has(changed, k) })
-		if err := p.differences(); err != nil {
+		if err := p.differences(ctx); err != nil {
 			return err
 		}
 		began := time.Now()
@@ -207,48 +206,75 @@ func (p *Proof) all(ctx context.Context) error {
 func (p *Proof) look(ctx context.Context, keys []key) error {
 	slices.SortFunc(keys, func(a, b key) int { return int(a.db) - int(b.db) })
 	for some := range slices.Chunk(keys, comparedKeys) {
-		theirs := make(map[key]digest, len(some))
-		err := p.server.dump(some, func(k key, e *command.Entry) error {
-			bringBackEntry(e)
-			theirs[k] = digestOf(e)
-			return context.Cause(ctx)
-		})
-		if err != nil {
+		if err := p.lookAtSome(ctx, some); err != nil {
 			return err
-		}
-		ours, err := p.cluster.digests(ctx, some)
-		if err != nil {
-			return err
-		}
-		now, err := backup.ReadClock(ctx, p.cluster, p.out.Options)
-		if err != nil {
-			return err
-		}
-		serverNow, err := p.server.date()
-		if err != nil {
-			return err
-		}
-		due := max(serverNow, now.By(p.since.Leads).Latest()) + expirySlack
-		for k, d := range theirs {
-			p.judge(k, d, p.asExported(k, ours[k], now.Leads()), due)
 		}
 	}
 	return nil
 }
 
-// asExported returns a digest of the cluster's, which has its dates by some leads, with the dates that the export has given the server.
-func (p *Proof) asExported(k key, d digest, leads *clock.Leads) digest {
-	step := float64(leads.StepTo(p.since.Leads, p.cluster.Spec().RootAt(k.hash())))
-	if d.expiry != 0 {
-		d.expiry += step
+// aboutToEnd is how soon a lifetime may end for its key or field to be left out of a look. Either side may remove it meanwhile.
+const aboutToEnd = 10 * time.Second
+
+func (p *Proof) lookAtSome(ctx context.Context, keys []key) error {
+	now, err := backup.ReadClock(ctx, p.cluster, p.out.Options)
+	if err != nil {
+		return err
 	}
-	if d.fieldExpiry != 0 {
-		d.fieldExpiry += step
+	serverNow, err := p.server.date()
+	if err != nil {
+		return err
 	}
-	if !d.shortString && isPutOff(cluster.Millis(d.expiry)) {
-		d.expiry = float64(putOffBy + putOffBelow)
+	due := max(serverNow, now.By(p.since.Leads).Latest()).Add(aboutToEnd)
+	theirs := make(map[key]digest, len(keys))
+	err = p.server.dump(keys, func(k key, e *command.Entry) error {
+		bringBackEntry(e)
+		theirs[k] = digestOf(withoutDueFields(e, due))
+		return context.Cause(ctx)
+	})
+	if err != nil {
+		return err
 	}
-	return d
+	// The export has given the server its dates by other leads.
+	step := func(hash uint64) cluster.Millis {
+		return now.Leads().StepTo(p.since.Leads, p.cluster.Spec().RootAt(hash))
+	}
+	ours, err := p.cluster.digests(ctx, keys, func(e *command.Entry) digest {
+		e.Redate(step(e.Hash()))
+		if putsOff(e) && isPutOff(e.Expiry) {
+			e.Expiry = putOffBy + putOffBelow
+		}
+		return digestOf(withoutDueFields(e, due))
+	})
+	if err != nil {
+		return err
+	}
+	for k, d := range theirs {
+		own := ours[k]
+		if own.rough && own.expiry != 0 {
+			own.expiry += float64(step(k.hash()))
+		}
+		if own.rough && own.kind == command.HashEntry && p.since.TimedFields { // it counts the fields that are due
+			own.length = d.length
+		}
+		p.judge(k, d, own, due)
+	}
+	return nil
+}
+
+// withoutDueFields leaves out the fields whose lifetimes end before a date. The feed does not say when the cluster has removed them.
+func withoutDueFields(e *command.Entry, due cluster.Millis) *command.Entry {
+	if e.Kind != command.TimedHashEntry {
+		return e
+	}
+	rest := *e
+	rest.Values = nil
+	for field := range slices.Chunk(e.Values, e.Kind.Stride()) {
+		if end := command.ValueTime(field[2]); end == 0 || end >= due {
+			rest.Values = append(rest.Values, field...)
+		}
+	}
+	return &rest
 }
 
 // judge takes a key as the two sides have it. Either may have removed one whose lifetime ends before a date.
@@ -264,8 +290,11 @@ func (p *Proof) judge(k key, theirs, ours digest, due cluster.Millis) {
 	}
 }
 
-// differences names the suspects.
-func (p *Proof) differences() error {
+// differences names the suspects that differ in one more look. A lifetime may have ended during the last.
+func (p *Proof) differences(ctx context.Context) error {
+	if err := p.look(ctx, slices.Collect(maps.Keys(p.suspects))); err != nil {
+		return err
+	}
 	var names []string
 	for k := range p.suspects {
 		names = append(names, k.String())
@@ -289,7 +318,10 @@ func (p *Proof) complete(ctx context.Context) error {
 		maps.Copy(changed, p.suspects)
 		err = p.look(ctx, slices.Collect(maps.Keys(changed)))
 	}
-	return cmp.Or(err, p.differences())
+	if err != nil {
+		return err
+	}
+	return p.differences(ctx)
 }
 
 // checkUnevicted fails if the server has dropped a key for lack of memory, or has restarted, since the proof began.

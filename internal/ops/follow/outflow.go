@@ -270,7 +270,11 @@ func (o *Outflow) loadNextBase(ctx context.Context, why error) error {
 	if err != nil {
 		return err
 	}
-	folder := base.folder
+	now, err := o.server.date()
+	if err != nil {
+		return err
+	}
+	folder, leads := base.folder, leadsToLoadBy(last, now)
 	o.Options.Tell(fmt.Sprintf("Loading the base %s.", folder))
 	evicted, err := o.server.evicted()
 	if err != nil {
@@ -278,7 +282,7 @@ func (o *Outflow) loadNextBase(ctx context.Context, why error) error {
 	}
 	o.at, o.batch = outPosition{Run: o.at.Run, Load: rand.Uint64(), Evicted: evicted}, outBatch{}
 	o.batch.run(0, "flushall", []byte("async"))
-	err = backup.EachEntry(ctx, folder, base.Manifest, 0, o.Options, base.Redating(last.Leads.Lenient(), func(e command.Entry) error {
+	err = backup.EachEntry(ctx, folder, base.Manifest, 0, o.Options, base.Redating(leads, func(e command.Entry) error {
 		if err := o.batch.addEntry(&e); err != nil {
 			return err
 		}
@@ -287,7 +291,7 @@ func (o *Outflow) loadNextBase(ctx context.Context, why error) error {
 	if err != nil {
 		return err
 	}
-	o.at.Bookmark = base.Bookmark(folder, last.Leads.Lenient())
+	o.at.Bookmark = base.Bookmark(folder, leads)
 	return o.commit()
 }
 

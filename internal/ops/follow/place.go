@@ -120,3 +120,13 @@ func hasDrifted(last *feed.Header, leads *clock.Leads, now, tied cluster.Millis)
 	tooShort, tooLong := tied.Sub(last.Latest+least), tied.Sub(last.Latest+most)
 	return (tooShort-lag > mostDrift && lag.Abs() < tooShort.Abs()) || (lag-tooLong > mostDrift && lag.Abs() < tooLong.Abs()/2)
 }
+
+// leadsToLoadBy returns those by which a follower whose date is now reads a base, and all that comes after it.
+// If the source's clocks have lately been set back, the follower's own clock says whether that has set them right.
+func leadsToLoadBy(last *feed.Header, now cluster.Millis) *clock.Leads {
+	lenient := last.Leads.Lenient()
+	if hasDrifted(last, lenient, now, now) {
+		return last.Leads
+	}
+	return lenient
+}

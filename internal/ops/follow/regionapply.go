@@ -73,10 +73,14 @@ func (r *Region) loadBase(ctx context.Context, base *foundBase) error {
 	if err := r.tieClocks(ctx); err != nil {
 		return err
 	}
-	s := r.newSink(position)
+	now, err := r.readClock(ctx)
+	if err != nil {
+		return err
+	}
+	s, leads := r.newSink(position), leadsToLoadBy(last, now.Earliest())
 	err = s.replace(ctx, ingest.Wiped{DB: ingest.Everything, Slots: new(ingest.SlotSet)}, func() error {
 		return backup.EachShard(ctx, folder, base.Manifest, o, func(ctx context.Context, read func(func(command.Entry) error) error) error {
-			return loadShard(ctx, r.newSink(s.position), func(visit func(command.Entry) error) error { return read(base.Redating(last.Leads.Lenient(), visit)) })
+			return loadShard(ctx, r.newSink(s.position), func(visit func(command.Entry) error) error { return read(base.Redating(leads, visit)) })
 		})
 	})
 	if err == nil {
@@ -89,7 +93,7 @@ func (r *Region) loadBase(ctx context.Context, base *foundBase) error {
 		return err
 	}
 	r.update(func(p *feedPlan, status *RegionStatus) {
-		p.Bookmark, p.Position, status.Loading = base.Bookmark(folder, last.Leads.Lenient()), s.position, nil
+		p.Bookmark, p.Position, status.Loading = base.Bookmark(folder, leads), s.position, nil
 	})
 	return r.save(ctx)
 }

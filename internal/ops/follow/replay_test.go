@@ -110,7 +110,7 @@ func history(t *testing.T, random *rand.Rand) (lines []string, keys []key, want 
 	for i := range 7 * 8 {
 		keys = append(keys, key{name: fmt.Sprintf("%c%d", "ntlszhp"[i/8], i%8)})
 	}
-	want, err := plain.digests(t.Context(), keys)
+	want, err := plain.digests(t.Context(), keys, digestOf)
 	must(t, err)
 	return lines, keys, want
 }
@@ -144,7 +144,7 @@ func TestEachChangeAppliesOnceThroughKillsAndSplits(t *testing.T) {
 				}
 			}
 			left.Store(1 << 40)
-			got, err := b.digests(t.Context(), keys)
+			got, err := b.digests(t.Context(), keys, digestOf)
 			must(t, err)
 			for _, k := range keys {
 				if got[k] != want[k] {

@@ -101,7 +101,7 @@ func TestDigestsTellValuesApart(t *testing.T) {
 	} {
 		b, k := newBench(t, 1), key{name: "k"}
 		must(t, b.play(b.start(), strings.Split(lines, ";")...))
-		found, err := b.digests(t.Context(), []key{k})
+		found, err := b.digests(t.Context(), []key{k}, digestOf)
 		if must(t, err); slices.ContainsFunc(seen, found[k].matches) || !found[k].matches(found[k]) {
 			t.Errorf("%s: its digest must match only itself", lines)
 		}

@@ -26,7 +26,7 @@ def story():
     def work(mb):
         for n in range(mb):
             need(client.insist("MSET", busy, n, calm, n) == "OK", "an order failed")
-            need(client.insist("SETRANGE", f"{{{busy}}}page", 999_990, f"{n:010}") == 10**6, "a write failed")
+            need(client.insist("SET", f"{{{busy}}}page", f"{n:010}" * 10**5) == "OK", "a write failed")
 
     work(4350 if FULL else 35)
     need(CONTROL or within(30, lambda: any("dropping changes" in log_of(fleet, name) for name in names)), "no backlog was dropped")

@@ -148,7 +148,7 @@ func (s *Sequencer) date(h *feed.Header, now time.Duration) {
 		}
 	}
 	if h.Leads != nil || s.last.Serial != 0 {
-		h.Serial = s.nextSerial(h, max(spelling.Latest(), running))
+		h.Serial, h.Untimed = s.nextSerial(h, max(spelling.Latest(), running)), !s.knowsTime()
 	}
 }
 
