@@ -2,6 +2,7 @@
 
 A model-made review put eleven known issues down as beyond any store. Each argument was read again, by a model. The test is whether two pasts give the cluster the same messages and need different answers.
 Their checks are in `test/faults/terms.txt`. They show the term, so they fail, and nothing more is built to make them fail less often.
+Some of those that became terms after 0.9 are [expected failures again](changed-tests/old-demands-restored.md).
 
 | Term | The two pasts | Holds? |
 |---|---|---|
@@ -30,7 +31,7 @@ The turn of waiters, `TIME` across cells, the order of two connections' messages
 | Row | Test | What it showed |
 |---|---|---|
 | The only new copy crashes late | `TestTheOnlyNewCopyGoesOnAfterARestart` | It was no term. The fetch now [goes on](resuming-a-fetch.md) |
-| One bad block in four replicas | `TestTermAHoleInFourReplicasLosesWhatTheFifthMissed` | The fifth never had those writes, and the log is gone |
+| One bad block in four replicas | `TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed` | The fifth never had those writes, and the log is gone |
 | Disks drop synced data | `disks_drop_synced_data` | No disk has the write |
 | A write behind a failed one | `behind_failed_write_as_on_valkey` | Both run it |
 | A script runs after its close | `closed_script_runs_on_valkey` | A paused Valkey took a job 8 s after the close |

@@ -40,4 +40,4 @@ A write that fails at once in a pipeline of 4 KiB or more is answered 250 ms lat
 
 **Test.** `TestWritesBehindAFailedOneAreRefused`, `TestAWriteThatIsRefusedUnreadHoldsBackThoseBehindIt`, `TestARetryAfterReadingTheFailureIsServed`, `TestABanOutlastsInputThatStopsWithinACommand`, `TestABannedConnectionsPausesSurviveReadingAhead`, `TestAFailedLookupOfAScriptBansOnlyItsTags`,
 `TestABanLastsWhileItsPipelineIsArriving`, `TestABanEndsOnAConnectionThatNeverPauses`, `TestAClientRestsIfItIsIdleMostlyBetweenCommands`; `test/faults/late_writes/behind_failed_write.py`, `behind_failed_write_on_a_link.py`, `ban_with_large_values.py`, `ban_with_values_in_pieces.py`.
-`TestTermAPauseInAPipelineEndsItsBan`, `TestOpenBugABanLastsOnASharedConnectionThatKeepsItsLinkBusy` and `ban_on_a_busy_link.py` show what is left.
+`TestOpenBugAPauseInAPipelineEndsItsBan`, `TestOpenBugABanLastsOnASharedConnectionThatKeepsItsLinkBusy` and `ban_on_a_busy_link.py` show what is left.

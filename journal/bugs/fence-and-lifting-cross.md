@@ -21,4 +21,4 @@ A fence that was lifted and raised between two runs hid writes. A restart opened
 
 **Still so.** A server whose file is made anew at each start takes writes after a restart. It accepts the rewrite, and Redis keeps nothing that refuses writes among its data, so no command can tell or prevent that.
 
-**Tests.** `cutover_test.go`, on real servers behind a proxy that holds one packet, with two planted bugs. `TestAPausedCutOverIsOvertaken` runs a second cut-over before each write of a first, and found nothing. `TestTermASourceWithNewSettingsTakesWritesAfterARestart` shows what is left.
+**Tests.** `cutover_test.go`, on real servers behind a proxy that holds one packet, with two planted bugs. `TestAPausedCutOverIsOvertaken` runs a second cut-over before each write of a first, and found nothing. `TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart` shows what is left.

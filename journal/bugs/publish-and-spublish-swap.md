@@ -48,4 +48,4 @@ The connection's simulation showed a resent `MULTI` with a script applying twice
 
 **Cost.** About 30 bytes for each call of a script that may write, and a hash of each queued word. Neither was timed.
 
-**Test.** `TestTheMessagesOfScriptsAndTransactionsKeepTheirOrder`, `TestATurnIsNoPartOfARequest`, `one_tag_swaps_between_publishers.py`, and for the difference, `TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections`.
+**Test.** `TestTheMessagesOfScriptsAndTransactionsKeepTheirOrder`, `TestATurnIsNoPartOfARequest`, `one_tag_swaps_between_publishers.py`, and for the difference, `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections`.

@@ -16,6 +16,6 @@
 **Cost.** A shard that cannot be mended spools its log until the disk is cramped. A write that meets a hole may wait a second for another leader.
 
 **What is left.** If the log had passed the sound replica before the damage was found, no disk has the writes to the hole in between.
-`TestTermAHoleInFourReplicasLosesWhatTheFifthMissed` shows it. No repair can help then, since every copy that was ever made is destroyed. To keep the log until every voter has it would let one silent machine fill all the disks, and a write is saved with three copies, not five.
+`TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed` shows it. No repair can help then, since every copy that was ever made is destroyed. To keep the log until every voter has it would let one silent machine fill all the disks, and a write is saved with three copies, not five.
 
 **Test.** `TestDamagedReplicasKeepTheLogForTheOnlySoundOne` and `TestDamagedReplicasDoNotHandTheLeadRound`, each with a planted bug. It was not played on real processes.

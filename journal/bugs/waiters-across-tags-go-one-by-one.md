@@ -14,5 +14,5 @@ A called waiter's try now does neither (`txn.Request.InTurn`), and none of 36 bu
 
 **Still open.** A round of over 0.3 s gives up its place in the yard, so waiters of one burst can swap their jobs in a stall. One by one they did not, but a gateway then handed out only 350 jobs a second.
 
-**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `TestWaitersAcrossTagsKeepTheirOrderThroughAConflict` fails without `InTurn`. `TestTermWaitersOfABurstSwapJobsInAStall` shows what is left.
+**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `TestWaitersAcrossTagsKeepTheirOrderThroughAConflict` fails without `InTurn`. `TestOpenBugWaitersOfABurstSwapJobsInAStall` shows what is left.
 `waiters_across_tags_go_one_by_one.py`, `waiters_of_a_burst_swap_jobs.py` and `waiters_across_tags_swap_jobs.py` in `test/faults`.

@@ -32,7 +32,7 @@ func TestRevivalMutants(t *testing.T) {
 			edit{"core/router/routes.go", "cluster.RecoveryBetween(route.Epoch, s.epoch) && ", ""}},
 		"a gateway takes an older configuration's attestations": {catcher{"core/router", "TestNoPollIsSettledByAnEarlier", "did not go on"},
 			edit{"core/router/poll.go", "Epoch.Version < s.epoch", "Epoch.Version < s.epoch && false"}},
-		"no revival is listed": {simulated("TestAFormerSelfThatOutgrowsItsShardRollsNothingBack", ""),
+		"no revival is listed": {simulated("TestAFormerSelfThatOutgrowsItsShardRollsNothingBack", "a gateway still goes by a former self"),
 			edit{"core/replica/revival.go", "outset{unlisted: true,", "outset{unlisted: false,"}},
 		"a list of revivals is cut short": {simulated("TestAFormerSelfThatRestartsOftenDoesNotBeatALeaderlessShard", "has rolled back"),
 			edit{"base/cluster/history.go", "append(slices.Clip(c.Revivals), r)", "append(slices.Clip(c.Revivals[max(len(c.Revivals)-7, 0):]), r)"}},

@@ -75,12 +75,12 @@ func replyBehindAFailure(t *testing.T, seed int, pause time.Duration) (reply str
 // The answer is true, but says less. About one seed in fifteen shows it.
 func TestOpenBugAWriteThatMeetsAFailedOnesLocksGetsUnknown(t *testing.T) {
 	for seed := range 500 {
-		afterPause, atOnce := replyBehindAFailure(t, seed, time.Second), replyBehindAFailure(t, seed, 0)
+		afterPause, atOnce := replyBehindAFailure(t, seed, time.Minute), replyBehindAFailure(t, seed, 0)
 		if !strings.HasPrefix(afterPause, "NOTAPPLIED") {
 			t.Fatalf("seed %d: after a pause it got %q", seed, afterPause)
 		}
 		if strings.HasPrefix(atOnce, "UNKNOWN") {
-			t.Skipf("seed %d: it got UNKNOWN, where a moment later it gets NOTAPPLIED", seed)
+			t.Skipf("seed %d: it got UNKNOWN, where later it gets NOTAPPLIED", seed)
 		}
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")

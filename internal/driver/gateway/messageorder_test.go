@@ -108,7 +108,7 @@ func TestAClientCannotGiveItsMessageATurn(t *testing.T) {
 }
 
 // Valkey Cluster has no such order either: see two_kinds_swap_on_valkey.py.
-func TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections(t *testing.T) {
+func TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections(t *testing.T) {
 	var first string
 	withSlowHearing(t, onlyAt("{t}a", time.Second), func(_ *testing.T, dial, dialSlow func() *peer) {
 		sub := dialSlow().block("subscribe {t}a", "ssubscribe {t}b")
@@ -118,9 +118,10 @@ func TestTermATagsPlainAndShardChannelMaySwapMessagesOfTwoConnections(t *testing
 		first = string(sub.read().Items[2].Text)
 		sub.read()
 	})
-	if first != "2" {
-		t.Error("the later message has waited for another connection's")
+	if first == "2" {
+		t.Skip("the later message has passed another connection's")
 	}
+	t.Error("the bug no longer shows: make this an ordinary test")
 }
 
 // Each case publishes 1 on a channel that is heard late, and then 2 on another.

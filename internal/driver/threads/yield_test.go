@@ -39,4 +39,7 @@ func TestLongWorkOnOneProcessorLetsPacketsIn(t *testing.T) {
 	if median := waits[len(waits)/2]; median > 2 {
 		t.Errorf("half of the packets have waited through %d yields or more", median)
 	}
+	if long := waits[len(waits)*9/10]; long >= 10 {
+		t.Errorf("a tenth of the packets have waited through %d yields or more", long)
+	}
 }

@@ -131,10 +131,19 @@ type spoiltRows struct {
 	err   error
 }
 
+// metBadBlockNear reports whether a read has failed in the rows of the founding shard that a shard comes from.
+func (d *drive) metBadBlockNear(shard cluster.ShardID) bool {
+	spec := d.p.w.spec
+	family := spec.FoundingMap().Span(spec.Root(shard))
+	return slices.ContainsFunc(d.m.metBadBlocks, func(bad *badBlock) bool { return family.Contains(bad.span.Lo) })
+}
+
 func (s *spoiltRows) readable(key []byte) bool {
 	if s.bad.hole.Contains(key) {
 		s.drive.p.w.reached[badBlockRead]++
-		s.drive.m.metBadBlock = true
+		if m := s.drive.m; !slices.Contains(m.metBadBlocks, s.bad) {
+			m.metBadBlocks = append(m.metBadBlocks, s.bad)
+		}
 		s.err, s.drive.found[s.bad] = errBadBlock, true
 		return false
 	}

@@ -94,8 +94,9 @@ func TestDamagedReplicasKeepTheLogForTheOnlySoundOne(t *testing.T) {
 }
 
 // The fifth is down while the log passes it, and only then do the blocks go bad.
-func TestTermAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
+func TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
 	t.Parallel()
+	mended := false
 	inFleet(t, 1, 5, 1, 1, func(w *world) {
 		w.setup.profile, w.setup.checkpointBytes, w.setup.onDemand = scripted, 256, 0
 		w.foundAndSettle()
@@ -113,10 +114,12 @@ func TestTermAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
 			m.image.badBlocks[0], m.drive.found[bad] = bad, true
 		}
 		w.boot(members[4])
-		if w.await(healTime, w.noBadBlocks) {
-			t.Error("the hole was mended, though no disk had its rows")
-		}
+		mended = w.await(healTime, w.noBadBlocks)
 	})
+	if !mended {
+		t.Skip("expected to fail (journal/bugs/shared-hole-and-a-laggard.md): the hole stays")
+	}
+	t.Error("the bug no longer shows: check that the rows are right, and make this an ordinary test")
 }
 
 func TestDamagedReplicasDoNotHandTheLeadRound(t *testing.T) {

@@ -491,7 +491,7 @@ func TestALargeKeyThatDiffersInOneValueStopsACutOver(t *testing.T) {
 	source.want("set cart 2", "OK")
 }
 
-func TestTermASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
+func TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
 	b, _, source := followedServer(t)
 	path := filepath.Join(source.dir, "conf")
 	settings, err := os.ReadFile(path)
@@ -499,7 +499,8 @@ func TestTermASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {
 	source.kill()
 	must(t, os.WriteFile(path, settings, 0o600))
 	source.start()
-	source.want("set late 1", "OK")
+	source.want("set late 1", "OK") // once that is refused, make this an ordinary test
+	t.Skip("expected to fail (journal/bugs/flag-lifts-the-fence.md): the old server has taken a write")
 }
 
 func TestACutOverNoticesARecoverySinceItsComparison(t *testing.T) {
