@@ -65,7 +65,7 @@ func (p *pipeline) checkSocket() {
 	p.sight.checked = p.now
 	t := p.host.Traffic()
 	if t.Closed {
-		p.hangUp()
+		p.noteClose(t)
 	} else if t.mayHideClose() {
 		p.goBlind()
 	}
@@ -84,7 +84,7 @@ func (p *pipeline) goBlind() {
 
 // watchForCalm is for whenever the socket may have been emptied. Any unread input can pin a large packet's memory, and so hold the sender back.
 func (p *pipeline) watchForCalm() {
-	if s := &p.sight; s.blind.Load() && s.calmAt == 0 {
+	if s := &p.sight; s.blind.Load() && s.calmAt == 0 && !p.isHalfClosed() {
 		if t := p.host.Traffic(); t.Unread == 0 {
 			s.calmAt, s.calmFrom = p.shared.Mono()+t.patience(), t.Received
 		}
@@ -97,8 +97,13 @@ func (p *pipeline) checkCalm() {
 	s.calmAt = 0
 	s.blind.Store(false) // before it looks, since the driver passes over a new backlog on a connection that is blind
 	t := p.host.Traffic()
-	if t.Closed && !p.hungUp {
-		p.hangUp()
+	if t.Closed {
+		s.blind.Store(true) // which decides what the close means
+		p.noteClose(t)
+		if p.isHalfClosed() {
+			return
+		}
+		s.blind.Store(false)
 	}
 	if t.Received-s.calmFrom >= BacklogBytes || t.mayHideClose() {
 		s.blind.Store(true)

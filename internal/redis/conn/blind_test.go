@@ -70,8 +70,10 @@ func TestAnotherReaderFencesTheWritesInFlightAheadOfABacklog(t *testing.T) {
 	})
 }
 
+// A close right behind new input may be a half-close, and lets the first write start unless another connection has used its key.
 func TestNoWriteStartsUntilTheClientIsKnownToBeThere(t *testing.T) {
-	for _, closes := range []bool{false, true} {
+	for _, ending := range []string{"none", "a reset", "a close of old input", "a close and another's command"} {
+		closes := ending != "none"
 		play(t, func(t *testing.T, w *world, s *socket) {
 			s.backlog()
 			s.hand("del key\r\n")
@@ -83,11 +85,20 @@ func TestNoWriteStartsUntilTheClientIsKnownToBeThere(t *testing.T) {
 			if w.run(probeSlack); w.sent("del") > 0 || !s.conn.Blind() {
 				t.Fatal("an empty socket was taken for the end of a pipeline")
 			}
-			if s.pauseReader(true); closes {
+			s.pauseReader(true)
+			switch ending {
+			case "a reset":
+				s.seenReset = true
+			case "a close of old input":
+				s.lastInput -= FreshFor
+			case "a close and another's command":
+				w.shared.uses.note(cluster.Hash([]byte("key")), s.conn.pipe.id+1, w.Mono(), 0)
+			}
+			if closes {
 				s.close()
 			}
 			if w.run(100 * ms); w.fenced() || (w.sent("del") == 0) != closes {
-				t.Errorf("with a close (%v), %d writes have started", closes, w.sent("del"))
+				t.Errorf("with %s at the end, %d writes have started", ending, w.sent("del"))
 			}
 		})
 	}

@@ -49,9 +49,10 @@ type Caller func(router.Call) router.Result
 
 // Traffic is what is known of a socket. The kernel's part is zero if that does not say.
 type Traffic struct {
-	Known, Closed          bool
-	Unread, Unacknowledged int // bytes
-	Received               uint64
+	// Closed includes InputEnded, which means that the client may still read.
+	Known, Closed, InputEnded bool
+	Unread, Unacknowledged    int // bytes
+	Received                  uint64
 	// Deciphered is how much of that TLS has handed out. Without TLS it is all. EndsLikeAlert means that the rest may end with TLS's close.
 	Deciphered    uint64
 	EndsLikeAlert bool
@@ -169,7 +170,7 @@ func (c *Conn) Wrote(written []byte) {
 
 // HangUp says that the client has closed its end, and may have gone on with another connection. None of its writes
 // lands after a command that is submitted from now on. If it has only finished sending, it still gets its replies.
-func (c *Conn) HangUp() { c.pipe.hangUp() }
+func (c *Conn) HangUp() { c.pipe.noteClose(c.pipe.host.Traffic()) }
 
 // Break says that the socket has been closed, or cannot be written.
 func (c *Conn) Break() {

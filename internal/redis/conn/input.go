@@ -229,8 +229,11 @@ func (c *Conn) Handle() {
 		return
 	}
 	if in.over = true; in.closed && !s.quitting {
-		p.left = true
-		p.hangUp()
+		p.noteClose(p.host.Traffic())
+		if !p.isHalfClosed() {
+			p.left = true
+			p.hangUp()
+		}
 	}
 	p.shared.hold(&in.held, 0)
 	in.unfinished = hoard{}

@@ -131,6 +131,7 @@ type pipeline struct {
 
 	probe probe
 	sight sight
+	half  halfClose
 	bans  bans
 	// ops is the connection's one queue. It has the commands that are unanswered, or were answered out of turn.
 	ops      deque.Deque[*op]
@@ -196,6 +197,9 @@ func (p *pipeline) tick() {
 	if p.now >= orNever(p.giveUpAt) {
 		p.giveUp()
 	}
+	if p.now >= p.halfCloseEnds() {
+		p.hangUp()
+	}
 	p.reviewFenceWait()
 	if p.now >= orNever(p.sight.calmAt) {
 		p.checkCalm()
@@ -210,7 +214,7 @@ func (p *pipeline) tick() {
 
 // wake returns when tick or hasOutput will next have something new.
 func (p *pipeline) wake() time.Duration {
-	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake())
+	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake(), p.halfCloseEnds())
 	if p.probe.stage != idle {
 		at = min(at, p.probe.due)
 	}

@@ -71,11 +71,18 @@ func (p *pipeline) mayGoUnseen(o *op) bool {
 // step looks for the sign, and starts the calls that waited for it. They start before the probe ends, which would lift the fence.
 func (b *probe) step(p *pipeline) {
 	t := p.host.Traffic()
-	if b.due = p.now + probeStep; t.Closed && !p.hungUp {
-		p.hangUp()
+	if b.due = p.now + probeStep; t.Closed {
+		p.noteClose(t)
 	}
 	switch {
 	case p.hungUp:
+	case p.isHalfClosed() && b.stage != awaitingDelivery && (p.fence != b.fence || p.ops.Len() == 0):
+	case p.isHalfClosed() && b.stage != awaitingDelivery:
+		if p.mayGoBeforeReply() {
+			p.startFirst()
+		} else {
+			p.hangUp()
+		}
 	case b.stage == awaitingRoom:
 		if !p.seekRoom() {
 			return
@@ -83,6 +90,9 @@ func (b *probe) step(p *pipeline) {
 	case p.fence != b.fence || p.ops.Len() == 0:
 	case b.hasSign(p, t):
 		p.sight.unseenSince = b.began
+		if p.isHalfClosed() {
+			p.half.aliveAt = b.began
+		}
 		p.startBatches()
 	case b.stage == awaitingDelivery || t.Unread == 0 || p.roomAhead():
 		return

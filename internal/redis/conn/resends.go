@@ -138,6 +138,13 @@ func (c *session) submitIfUnused(first sentToken, resend op, args command.Args, 
 	})
 }
 
+// noteEnd is for an end of the input that is taken for a half-close. If it is a timeout after all, the resend may come before the reset does.
+func (v *volley) noteEnd(p *pipeline) {
+	if p.now-v.began > stallTime && !p.caughtUp() {
+		p.shared.abandoned.add(v.opening, sentToken{}, p.now, resendTime)
+	}
+}
+
 // leave is for when the client has closed. One that closes at once has not timed out.
 func (v *volley) leave(p *pipeline) {
 	timeout, life := p.shared.WriteHold, resendTime

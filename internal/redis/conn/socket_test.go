@@ -25,6 +25,8 @@ type socket struct {
 	lastInput      time.Duration
 	// closed is the client's doing, and seenClosed what the gateway's kernel knows of it.
 	closed, seenClosed bool
+	// reads means that a client which has closed has only ended its input, and seenReset that the gateway's kernel knows otherwise.
+	reads, seenReset bool
 	// spared keeps looks from telling it of its close.
 	spared         bool
 	unacknowledged int
@@ -57,7 +59,7 @@ func (w *world) dial() *socket {
 
 func (s *socket) Traffic() Traffic {
 	return Traffic{
-		Known: true, Closed: s.seenClosed, Unread: len(s.unread), Unacknowledged: s.unacknowledged,
+		Known: true, Closed: s.seenClosed, InputEnded: s.seenClosed && !s.seenReset, Unread: len(s.unread), Unacknowledged: s.unacknowledged,
 		Received: s.received, Deciphered: s.received, RoundTrip: s.roundTrip, Quiet: s.w.Mono() - s.lastInput, Unheard: max(s.w.Mono()-orNever(s.cutOffAt), 0),
 	}
 }
@@ -165,18 +167,18 @@ func (s *socket) writeOutput() {
 	s.turn(func() { s.taking, out = false, s.conn.Output() })
 	if out == nil {
 		return
-	} else if s.seenClosed {
+	} else if s.seenReset {
 		s.turn(func() { s.conn.Break(); s.conn.Wrote(out) })
 		return
 	}
 	data := string(out)
 	s.unacknowledged += len(data)
 	s.w.after(s.roundTrip/2, func() {
-		reset := s.closed
+		reset := s.closed && !s.reads
 		s.deliver(data)
 		s.w.after(s.roundTrip/2, func() {
 			if s.unacknowledged -= len(data); reset {
-				s.unsent = nil
+				s.unsent, s.seenReset = nil, true
 				s.carry()
 			}
 		})
@@ -185,7 +187,7 @@ func (s *socket) writeOutput() {
 }
 
 func (s *socket) deliver(data string) {
-	for s.partial = append(s.partial, data...); !s.closed; {
+	for s.partial = append(s.partial, data...); !s.closed || s.reads; {
 		reply, rest, err := resp.Parse(s.partial)
 		if err != nil {
 			return

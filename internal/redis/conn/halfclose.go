@@ -1,0 +1,74 @@
+package conn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A client that sends a pipeline and ends its input, as `nc -N` does, looks like one that has closed. They differ only once they are
+// sent something, which a closed socket answers with a reset. So an end that comes right behind the input makes a connection
+// half-closed, and blind from then on: each batch of its writes is fenced, and starts only after a reply has drawn no reset.
+//
+// Its first write has no reply before it. That one goes alone if it is small and new, takes no job, and no other connection can have
+// used its tags since the end. Otherwise, and if a batch stalls, the client counts as gone.
+
+// halfClose is what is known of a client that has ended its input.
+type halfClose struct {
+	// aliveAt is the latest time at which the client is known to have been there, or zero unless it is half-closed.
+	aliveAt time.Duration
+}
+
+func (p *pipeline) isHalfClosed() bool { return p.half.aliveAt != 0 && !p.hungUp }
+
+// noteClose is for a socket that has been closed or has ended its input.
+func (p *pipeline) noteClose(t Traffic) {
+	switch {
+	case p.hungUp, p.isHalfClosed() && t.InputEnded:
+	case t.InputEnded && p.mayBeHalfClosed(t):
+		p.beginHalfClose(t)
+	default:
+		p.hangUp()
+	}
+}
+
+// mayBeHalfClosed reports whether there is more to serve, and the end of the input is no client's timeout.
+func (p *pipeline) mayBeHalfClosed(t Traffic) bool {
+	if t.Quiet >= FreshFor || p.shared.CatchingUp() || p.vigil != nil {
+		return false
+	}
+	// A client with a short timeout closes just as soon, and its write in flight must not be tried again. Behind a backlog it would be anyway.
+	if len(p.running) > 0 && !p.sight.blind.Load() {
+		return false
+	}
+	return t.Unread > 0 || p.in.lentAt != 0 || p.in.pending() || p.ops.Index((*op).isQueued) >= 0
+}
+
+func (p *pipeline) beginHalfClose(t Traffic) {
+	p.half.aliveAt = max(p.now-t.Quiet, 1)
+	p.volley.noteEnd(p)
+	mayHaveClosedAt := max(p.half.aliveAt-FreshFor, 1)
+	p.goBlind()
+	p.sight.unseenSince = min(p.sight.unseenSince, mayHaveClosedAt)
+	p.sight.calmAt = 0
+	p.send()
+}
+
+// halfCloseEnds returns when a half-closed connection's batch will have stalled.
+func (p *pipeline) halfCloseEnds() time.Duration {
+	switch {
+	case !p.isHalfClosed():
+		return Never
+	case p.vigil != nil:
+		return p.now
+	case len(p.running) == 0:
+		return Never
+	}
+	return slices.MinFunc(p.running, func(a, b *batch) int { return cmp.Compare(a.began, b.began) }).began + stallTime
+}
+
+// mayGoBeforeReply reports whether the first command of a half-closed connection may start, though no reply can show that its client is there.
+func (p *pipeline) mayGoBeforeReply() bool {
+	first := p.ops.Front()
+	return p.now-p.half.aliveAt < FreshFor && !first.takes && len(first.body) < BacklogBytes && p.mayGoUnseen(first)
+}

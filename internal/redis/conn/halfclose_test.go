@@ -1,0 +1,73 @@
+package conn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func setsOf(count int) (commands []string) {
+	for i := range count {
+		commands = append(commands, fmt.Sprintf("set key:%d 1", i))
+	}
+	return commands
+}
+
+func TestAPipelineIsServedAfterItsClientHasEndedItsInput(t *testing.T) {
+	for _, count := range []int{1, 100, 1000, 5000} {
+		for _, name := range []string{"ordered", "unordered"} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				w.prompt = true
+				s := w.dialAs(name)
+				s.replies, s.reads = nil, true
+				s.send(slices.Concat(setsOf(count), []string{"multi", "incr a", "incr b", "exec", "dbsize", "rpush jobs job", "lpop jobs"})...)
+				s.close()
+				w.runUntil(time.Minute, func() bool { return s.done })
+				w.run(time.Second)
+				if replies := fmt.Sprint(s.replies); !s.done || len(s.replies) != count+7 || strings.Contains(replies, "-") {
+					t.Errorf("%d %s writes got %d replies: %.100s", count, name, len(s.replies), replies[max(strings.Index(replies, "-"), 0):])
+				}
+				w.finish()
+			})
+		}
+	}
+}
+
+func TestAClientThatHasClosedGetsOneWriteAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		s := w.dial()
+		s.send(setsOf(1000)...)
+		s.close()
+		w.run(time.Second)
+		if got := w.dial().ask("dbsize"); got != "0" && got != "1" {
+			t.Errorf("%s writes have landed", got)
+		}
+		w.finish()
+	})
+}
+
+// Once it has ended its input, its close sends nothing.
+func TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed, Options{})
+			s, other := w.dial(), w.dial()
+			s.reads = true
+			s.send(slices.Repeat([]string{"set cart old"}, 2000)...)
+			s.close()
+			w.run(w.upTo(30 * ms))
+			s.reads = false
+			other.ask("set cart new")
+			w.run(5 * time.Second)
+			if got := other.ask("get cart"); got != "$new" {
+				t.Errorf("seed %d: the cart is %s", seed, got)
+			}
+			w.finish()
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# Ending the input refused a whole pipeline
+
+**Found by** a model's review of the design, and shown on real processes.
+
+**How it showed.** 1,000 `SET`s followed by a half-close, as from `nc -N`, got 1,000 `NOTAPPLIED`. A hundred all applied, and Valkey applied 5,000.
+
+**Cause.** The gateway took any end of input for a close, unless all the input had come in one read and nobody else had been heard.
+
+**Fix** (`conn/halfclose.go`). Only a reply tells the two apart: a closed socket answers it with a reset. And after a half-close, a real close sends nothing. That is just a blind connection's state, so a half-closed one stays blind, and each batch of its writes is fenced and follows a probe.
+This is only for an end within 100 ms of the input. One that finds a write in flight on a connection that is not blind is a close as before, since a client with a short timeout looks the same.
+
+**What is left.** The first write has no reply before it, and no byte can be sent that fits every reply. So it goes alone, and the pipeline is refused whole unless that write is small and new, takes no job, and has no tag that another connection has used in the last 0.1 s or so.
+A batch that takes 0.4 s also ends the service. Every such refusal is `NOTAPPLIED`.
+
+**Cost.** A client that has really closed behind a long pipeline can have its first write applied, as one with a short pipeline always could.
+
+**Test.** `TestAPipelineIsServedAfterItsClientHasEndedItsInput`, `TestAClientThatHasClosedGetsOneWriteAtMost`, `TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes` and `half_close_drops_writes`.
+The simulation's sockets now tell an end from a reset, so its closes go this way too. Two older tests had used a half-close to stand for a close: see [the changed tests](../changed-tests/half-close.md).
