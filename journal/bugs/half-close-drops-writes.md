@@ -9,10 +9,14 @@
 **Fix** (`conn/halfclose.go`). Only a reply tells the two apart: a closed socket answers it with a reset. And after a half-close, a real close sends nothing. That is just a blind connection's state, so a half-closed one stays blind, and each batch of its writes is fenced and follows a probe.
 This is only for an end within 100 ms of the input. One that finds a write in flight on a connection that is not blind is a close as before, since a client with a short timeout looks the same.
 
-**What is left.** The first write has no reply before it, and no byte can be sent that fits every reply. So it goes alone, and the pipeline is refused whole unless that write is small and new, takes no job, and has no tag that another connection has used in the last 0.1 s or so.
+I first trusted the probe alone. But a proxy passes a close on as an end, and acknowledges replies until it finds its own client gone. A closed pipeline could then have overwritten a later write.
+So no write of a half-closed connection starts on a tag that another connection has used since the end.
+
+**What is left.** The gateway keeps those uses in 65,536 slots, so beside much other traffic a long pipeline soon seems to meet one, and its rest is refused.
+The first write has no reply before it, and no byte can be sent that fits every reply. So it goes alone, and the pipeline is refused whole unless that write is small and new, and takes no job.
 A batch that takes 0.4 s also ends the service. Every such refusal is `NOTAPPLIED`.
 
 **Cost.** A client that has really closed behind a long pipeline can have its first write applied, as one with a short pipeline always could.
 
 **Test.** `TestAPipelineIsServedAfterItsClientHasEndedItsInput`, `TestAClientThatHasClosedGetsOneWriteAtMost`, `TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes` and `half_close_drops_writes`.
-The simulation's sockets now tell an end from a reset, so its closes go this way too. Two older tests had used a half-close to stand for a close: see [the changed tests](../changed-tests/half-close.md).
+The simulation's sockets now tell an end from a reset, so its closes go this way too. One older test had to allow that first write: see [the changed tests](../changed-tests/half-close.md).

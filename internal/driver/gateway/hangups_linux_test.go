@@ -83,11 +83,11 @@ func TestAWriteFromAClosedConnectionDoesNotFollowAnothersCommand(t *testing.T) {
 	old.send("set k late")
 	fresh.send("get k")
 	fresh.expect("nil")
-	old.Close()
+	if err := old.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
 	close(release)
-	eventually(t, "the end of the closed connection", func() bool { return fresh.infoField("connected_clients") == 1 })
-	fresh.send("get k")
-	fresh.expect("nil")
+	old.expect("nil", "0", "-NOTAPPLIED the connection was closed")
 }
 
 func TestAClientThatOnlyEndsItsInputIsServed(t *testing.T) {

@@ -10,8 +10,9 @@ import (
 // sent something, which a closed socket answers with a reset. So an end that comes right behind the input makes a connection
 // half-closed, and blind from then on: each batch of its writes is fenced, and starts only after a reply has drawn no reset.
 //
-// Its first write has no reply before it. That one goes alone if it is small and new, takes no job, and no other connection can have
-// used its tags since the end. Otherwise, and if a batch stalls, the client counts as gone.
+// A proxy may pass a close on as an end, and take replies for a while. So no write starts on a tag that another connection can have used
+// since the end. The first write has no reply before it, and goes alone if it is small and new, and takes no job.
+// Otherwise, and if a batch stalls, the client counts as gone.
 
 // halfClose is what is known of a client that has ended its input.
 type halfClose struct {
@@ -71,4 +72,9 @@ func (p *pipeline) halfCloseEnds() time.Duration {
 func (p *pipeline) mayGoBeforeReply() bool {
 	first := p.ops.Front()
 	return p.now-p.half.aliveAt < FreshFor && !first.takes && len(first.body) < BacklogBytes && p.mayGoUnseen(first)
+}
+
+// followsOthers reports whether a write that is fenced could land after a command that another connection has sent since the end of the input.
+func (p *pipeline) followsOthers() bool {
+	return p.ops.Index(func(o *op) bool { return o.isQueued() && o.ownFence == p.fence && !p.mayGoUnseen(o) }) >= 0
 }

@@ -51,7 +51,7 @@ func TestAClientThatHasClosedGetsOneWriteAtMost(t *testing.T) {
 	})
 }
 
-// Once it has ended its input, its close sends nothing.
+// Once it has ended its input, its close sends nothing. Behind a proxy, replies draw no reset either.
 func TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes(t *testing.T) {
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
@@ -61,7 +61,7 @@ func TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes(t *testing.T) {
 			s.send(slices.Repeat([]string{"set cart old"}, 2000)...)
 			s.close()
 			w.run(w.upTo(30 * ms))
-			s.reads = false
+			s.reads = seed%2 == 0
 			other.ask("set cart new")
 			w.run(5 * time.Second)
 			if got := other.ask("get cart"); got != "$new" {

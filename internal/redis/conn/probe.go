@@ -89,11 +89,7 @@ func (b *probe) step(p *pipeline) {
 		}
 	case p.fence != b.fence || p.ops.Len() == 0:
 	case b.hasSign(p, t):
-		p.sight.unseenSince = b.began
-		if p.isHalfClosed() {
-			p.half.aliveAt = b.began
-		}
-		p.startBatches()
+		p.startAfterSign(b.began)
 	case b.stage == awaitingDelivery || t.Unread == 0 || p.roomAhead():
 		return
 	case b.firstMayGo:
@@ -109,6 +105,20 @@ func (b *probe) step(p *pipeline) {
 	p.send()
 	p.in.place.wanted = p.in.place.wanted && p.probe.stage != idle
 	p.leavePlace()
+}
+
+// startAfterSign starts the calls that waited for a probe, which has shown that the client was there at some time.
+func (p *pipeline) startAfterSign(at time.Duration) {
+	switch {
+	case !p.isHalfClosed():
+		p.sight.unseenSince = at
+	case p.followsOthers():
+		p.hangUp()
+		return
+	default:
+		p.half.aliveAt = at
+	}
+	p.startBatches()
 }
 
 // hasSign reports whether a close from before the probe would have shown by now. A client's kernel answers replies with
