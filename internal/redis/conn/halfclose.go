@@ -48,7 +48,8 @@ func (p *pipeline) mayBeHalfClosed(t Traffic) bool {
 func (p *pipeline) beginHalfClose(t Traffic) {
 	p.half.aliveAt = max(p.now-t.Quiet, 1)
 	p.volley.noteEnd(p)
-	mayHaveClosedAt := max(p.half.aliveAt-FreshFor, 1)
+	// What others sent before it was accepted, or while it had a backlog, is in unseenSince already.
+	mayHaveClosedAt := max(p.half.aliveAt-kernelTick, p.labels.Load().opened)
 	p.goBlind()
 	p.sight.unseenSince = min(p.sight.unseenSince, mayHaveClosedAt)
 	p.sight.calmAt = 0
