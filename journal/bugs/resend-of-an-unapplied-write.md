@@ -13,7 +13,11 @@ Otherwise the question has spent the token, so the first write can never apply, 
 That held in one run, and lost 3 jobs in the next, with the keys on other nodes. Sidekiq's push is a pipeline of `SADD` and `LPUSH`. Where the first had been answered, the guard for whole pipelines refused both.
 So a pipeline of up to 64 answered writes, all patient, is now judged write by write. An answered one counts only against a pipeline with the same first bytes.
 
-**What is left.** If every resend times out too, the write does not apply. [Sidekiq's own adds do](sidekiq-loses-retries.md).
+A resend is not read beyond its first question. So the writes behind that were forgotten 12 s after the first close, and counted twice in a stall of 16 s.
+To remember such a pipeline whole made its next resend fail, and lost a job in the test. So a client that leaves during a question renews the writes that were left with that one (`TestAPipelineThatIsSentManyTimesAppliesOnce`, `late_resend_of_a_pipeline_counts_twice`).
+
+**What is left.** So a pipeline's second resend gets `UNKNOWN`, even if nothing has applied (`second_resend_is_refused_though_nothing_applied`).
+If every resend times out too, the write does not apply. [Sidekiq's own adds do](sidekiq-loses-retries.md).
 
 **Cost.** One more write for each resend.
 

@@ -8,7 +8,7 @@
 
 **Fix** (`gateway/alerts.go`).
 
-- The end of input through TLS is a close at once.
+- The end of input through TLS counts at once, as one from the kernel does. It may be a [half-close](half-close-drops-writes.md): to take it for a close dropped 27 of 40 `SET`s that were followed by one (`tls_end_of_input_drops_writes`).
 - Input that ends in a record of an alert's type or size makes its connection blind until it has been read. A look peeks at the kernel's bytes for that. A command that ends in a record of two bytes only waits a moment.
 - A probe shows nothing until the input from before it has been deciphered, since such a socket sends no reset.
 - A look waits for the reads through TLS that are under way, which may have taken the alert out of the kernel.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -43,6 +45,7 @@ func (c *client) endsLikeAlert(unread int) bool {
 func (c *client) noteAlert(in *input, passedOver time.Duration) {
 	switch {
 	case in.err != nil:
+		c.alerted = errors.Is(in.err, io.EOF)
 		c.conn.Advance()
 		c.conn.HangUp()
 	case in.n > 0 && c.endsLikeAlert(c.meter.left):

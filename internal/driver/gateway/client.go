@@ -51,6 +51,8 @@ type client struct {
 	askedAt time.Duration
 	// If it is polled, wanted is the read to make.
 	wanted conn.Read
+	// alerted means that TLS has ended the input.
+	alerted bool
 
 	// mail has the events that were posted during another's turn. So the router's goroutine never waits for a connection.
 	mailLock sync.Mutex
@@ -223,6 +225,9 @@ func (c *client) Traffic() conn.Traffic {
 	t.Deciphered = t.Received
 	if c.isSecured() {
 		t.Deciphered, t.EndsLikeAlert = c.meter.deciphered(), c.endsLikeAlert(t.Unread)
+	}
+	if c.alerted && !t.Closed {
+		t.Closed, t.InputEnded = true, true
 	}
 	return t
 }

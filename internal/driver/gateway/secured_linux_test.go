@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -150,4 +151,21 @@ func TestAnAlertIsToldFromACommandByItsFraming(t *testing.T) {
 	if framing.pass(beneath.kept); !framing.endsLikeAlert() {
 		t.Error("an alert passes for a command")
 	}
+}
+
+func TestATLSClientThatOnlyEndsItsInputIsServed(t *testing.T) {
+	_, connect := startSecured(t)
+	served := 0
+	eventually(t, "five clients in a row that are served", func() bool { // one may be read too late on a busy machine
+		p, beneath := connect()
+		beneath.shut = true
+		p.send("incr n")
+		_ = p.Conn.(*tls.Conn).CloseWrite()
+		_ = beneath.SetDeadline(time.Now().Add(patient))
+		_, _ = beneath.Conn.Write(beneath.kept)
+		if served++; p.read().Err() != nil {
+			served = 0
+		}
+		return served == 5
+	})
 }

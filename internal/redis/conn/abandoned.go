@@ -35,6 +35,9 @@ type leftOne struct {
 	token sentToken
 }
 
+// leftTogether has the digests of the writes that one client has left in doubt.
+type leftTogether struct{ digests []uint64 }
+
 type leftDigest struct {
 	digest uint64
 	until  time.Duration
@@ -43,6 +46,25 @@ type leftDigest struct {
 func (a *abandoned) add(digest uint64, token sentToken, now, life time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.insert(digest, token, now, life)
+}
+
+// renew has those of some writes that are still remembered begin their life again.
+func (a *abandoned) renew(writes *leftTogether, now, life time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, digest := range writes.digests {
+		at := slices.IndexFunc(a.ends[digest], func(one leftOne) bool { return one.token.with == writes && one.until < now+life })
+		if at >= 0 {
+			token := a.ends[digest][at].token
+			a.remove(digest, at)
+			a.insert(digest, token, now, life)
+		}
+	}
+}
+
+// insert is add for a caller that holds the lock.
+func (a *abandoned) insert(digest uint64, token sentToken, now, life time.Duration) {
 	for a.order.Len() > 0 && now >= a.order.Front().until {
 		old := a.order.PopFront()
 		a.remove(old.digest, slices.IndexFunc(a.ends[old.digest], func(one leftOne) bool { return one.until == old.until }))

@@ -151,7 +151,8 @@ func (p *pipeline) spreadBans() {
 		behind := slices.ContainsFunc(tags, func(tag uint64) bool { return (failed[anyTag] || failed[tag]) && p.bans.covers(tag) })
 		switch {
 		case !behind || !o.write || o.recorded || !o.isQueued():
-		case o.takes && o.doubt != nil && o.token.number != 0:
+		case o.mayInquire():
+			o.doubt.behind = true
 			p.retries.inquire(o)
 		default:
 			p.refuse(o, errBehind)

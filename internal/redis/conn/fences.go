@@ -186,9 +186,13 @@ type fenceWait struct {
 // noteFences is for a command that has just been read.
 func (p *pipeline) noteFences(o *op) {
 	s := p.shared
-	s.uses.note(o.hash, p.id, p.now, p.sight.unseenSince) // a fence that this misses is raised later, and its connection then finds the use
+	since := p.sight.unseenSince
+	if since == 0 { // its input may yet turn out to have ended just now: see halfclose.go
+		since = max(p.now-FreshFor-kernelTick, p.labels.Load().opened)
+	}
+	s.uses.note(o.hash, p.id, p.now, since) // a fence that this misses is raised later, and its connection then finds the use
 	for _, tag := range o.others {
-		s.uses.note(tag, p.id, p.now, p.sight.unseenSince)
+		s.uses.note(tag, p.id, p.now, since)
 	}
 	o.lastFence = s.fences.latest.Load()
 	o.pastFences = o.lastFence == 0

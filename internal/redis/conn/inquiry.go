@@ -18,6 +18,8 @@ type sentToken struct {
 	born   cluster.Millis
 	// keptUntil is zero until its client has timed out. The token is not settled before then, so no shard forgets it.
 	keptUntil time.Duration
+	// with is nil until then too.
+	with *leftTogether
 }
 
 // inquiry returns the words of one. The key is the write's command.TokenKey. A read would not do, since a shut shard answers that without its token.
@@ -31,8 +33,11 @@ func saysUnused(reply []byte) bool { return len(reply) > 0 && resp.Kind(reply[0]
 // inquiring reports whether an op's body is an inquiry about itself.
 func (o *op) inquiring() bool { return o.doubt != nil && o.doubt.body != nil }
 
-// inquire is for a pop in doubt that is behind a failed write on its tag, as when they have shared a call.
-// It may not apply from now on. But if it has, its client must get the reply, which may hold a job.
+// mayInquire reports whether an op is a pop in doubt with a dated token.
+func (o *op) mayInquire() bool { return o.takes && o.insured && o.doubt != nil && o.token.number != 0 }
+
+// inquire is for such a pop that may not apply now: it is behind a failed write, or its client may have closed unseen.
+// But if it has applied, its client must get the reply, which holds a job.
 func (p *retrier) inquire(o *op) {
 	if o.inquiring() || o.doubt.applied {
 		return
@@ -48,12 +53,25 @@ func (p *retrier) takeVerdict(o *op, reply []byte) {
 	switch {
 	case command.SaysTokenUsed(reply):
 		o.doubt.applied = true
-	case saysUnused(reply):
+	case saysUnused(reply) && o.doubt.behind:
 		o.doubt = nil
 		p.refuse(o, errBehind)
+	case saysUnused(reply):
+		o.doubt = nil
+		p.renewToken(o)
 	default:
 		p.refuse(o, o.doubt.failure)
 	}
+}
+
+// renewToken is for an op whose token an inquiry has spent.
+func (p *retrier) renewToken(o *op) {
+	p.uninsure(o)
+	p.shared.tokens.settle(o.datedToken)
+	o.datedToken = 0
+	body := command.Rewrite(o.body, func(args command.Args) command.Args { return p.shared.insure(o, args) })
+	p.charge(len(body) - len(o.body))
+	o.body = body
 }
 
 // endInquiry gives an op its own body back.

@@ -12,7 +12,7 @@ import (
 
 // Sidekiq gives a command a few seconds, and then drops the job that it was putting back. A Valkey that stands still runs such a command
 // when it wakes, so the job is kept. The gateway does the same for the writes that only add to Sidekiq's queues, which overwrite nothing
-// if they are late. They become orphans when their client times out. An orphan is tried with its own token for as long as that is kept,
+// if they are late. They become orphans when their client times out. An orphan is tried with its own token until a minute after it came,
 // and behind a fence, so that it still comes before every later command on its tags through this gateway.
 
 // orphanRest is the pause between an orphan's tries, and between its looks at the fences ahead of it.
@@ -58,7 +58,7 @@ func (p *pipeline) leaveOrphans(until time.Duration) {
 		}
 	}
 	mustEnd := func(o *op) bool { return !o.addsJobs || o.token.number == 0 || o.forbidden }
-	if p.over || len(writes) == 0 || slices.ContainsFunc(writes, mustEnd) {
+	if p.over || p.now >= until || len(writes) == 0 || slices.ContainsFunc(writes, mustEnd) {
 		return
 	}
 	s := p.shared
@@ -94,6 +94,7 @@ func (all *orphans) try() {
 		s.After(orphanRest, all.try)
 		return
 	}
+	first.request.Deadline = min(all.until, s.Mono()+s.WriteHold)
 	all.stream.Run([]txn.Request{first.request}, func(results []txn.Result) {
 		err, rest := results[0].Err, time.Duration(0)
 		switch {

@@ -77,3 +77,26 @@ func TestNoOtherWriteOutlivesItsClient(t *testing.T) {
 		})
 	}
 }
+
+func TestAPauseOfTheGatewayDoesNotLengthenAnOrphansLife(t *testing.T) {
+	for _, closeIsSeen := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.refusals = 1
+			s := w.dial()
+			s.send("zadd schedule 100 order")
+			w.run(time.Second)
+			s.close()
+			if closeIsSeen {
+				w.run(time.Second)
+			}
+			time.Sleep(doubtfulFor + 10*time.Second)
+			w.refusals = 0
+			w.run(10 * time.Second)
+			if w.dial().ask("dbsize") != "0" {
+				t.Errorf("it has landed, and the close was seen before the pause: %t", closeIsSeen)
+			}
+			w.finish()
+		})
+	}
+}

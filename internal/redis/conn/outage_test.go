@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/ingest"
 )
 
 var (
@@ -322,4 +324,83 @@ func TestAnOrdinaryWriteIsNotRepeatedWithThePatientOneBeforeIt(t *testing.T) {
 		}
 		w.finish()
 	})
+}
+
+// The gateway stands still with the pop in flight. To wait for a close that the pause may have hidden would outlast the worker's timeout.
+func TestAPopThatHasAppliedIsAnsweredAtOnceAfterAPauseOfItsGateway(t *testing.T) {
+	for _, applies := range []bool{true, false} {
+		for _, pop := range []string{"rpop jobs", "brpop jobs 0", "multi;rpop jobs;exec"} {
+			synctest.Test(t, func(t *testing.T) {
+				w, tries := newWorld(t, 1, Options{}), 0
+				s := w.dial()
+				s.ask("rpush jobs two one")
+				w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+					if tries++; tries > 1 {
+						return apply()
+					}
+					if applies {
+						apply()
+					}
+					time.Sleep(time.Second)
+					return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+				}
+				s.replies = nil
+				s.send(strings.Split(pop, ";")...)
+				w.run(200 * ms)
+				time.Sleep(4 * time.Second)
+				w.run(2 * time.Second)
+				if soon := strings.Contains(fmt.Sprint(s.replies), "one"); soon != applies {
+					t.Errorf("%q had applied: %t. After 2 s it has got %s", pop, applies, s.replies)
+				}
+				w.run(time.Minute)
+				if replies := fmt.Sprint(s.replies); !strings.Contains(replies, "one") || s.ask("llen jobs") != "1" {
+					t.Errorf("%q had applied: %t. It got %s", pop, applies, replies)
+				}
+				w.finish()
+			})
+		}
+	}
+}
+
+// A cut-over opens the shards one by one. The first write's shard is still shut, and for a while no reply comes back.
+func TestAWriteThatAShutShardHasRefusedDoesNotLandBehindTheNext(t *testing.T) {
+	for _, length := range []int{2, 4, 40} {
+		for _, repliesLostAfter := range []int{0, 1, 2, 3} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				enter := func(stage ingest.Stage) {
+					pact := ingest.Pact{Job: 1, Runner: 1, Stage: stage}
+					w.Cluster.Submit(router.Call{Tag: cluster.Hash([]byte("rq:first")), Write: true, Operator: true, Body: command.Body(pact.Enter()), Done: func(router.Result) {}})
+					w.run(ms)
+				}
+				enter(ingest.Following)
+				pipeline, later := []string{"incr rq:first"}, "exists"
+				for i := 0; len(pipeline) < length; i++ {
+					if key := fmt.Sprint("rq:", i); w.Map().ShardOf(cluster.Hash([]byte(key))) != w.Map().ShardOf(cluster.Hash([]byte("rq:first"))) {
+						pipeline, later = append(pipeline, "incr "+key), later+" "+key
+					}
+				}
+				var writes atomic.Int64
+				var healed atomic.Bool
+				w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+					result := apply()
+					if call.Write && !call.Operator && !healed.Load() && writes.Add(1) > int64(repliesLostAfter) {
+						return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+					}
+					return result
+				}
+				s, other := w.dial(), w.dial()
+				s.send(pipeline...)
+				w.run(5 * time.Second)
+				landedEarlier := other.ask(later)
+				enter(ingest.Open)
+				healed.Store(true)
+				w.runUntil(time.Minute, func() bool { return len(s.replies) == length })
+				if landedEarlier != "0" && other.ask("exists rq:first") != "0" {
+					t.Errorf("%d writes, %d replies: the first has landed behind %s later ones, and they got %s", length, repliesLostAfter, landedEarlier, s.replies)
+				}
+				w.finish()
+			})
+		}
+	}
 }

@@ -163,13 +163,19 @@ func (v *volley) leave(p *pipeline) {
 			p.shared.abandoned.add(v.digestOf(identity), sentToken{}, p.now, life)
 		}
 	}
-	p.leaveOrphans(p.now + doubtfulFor)
+	p.leaveOrphans(v.began + doubtfulFor) // not from now, since a pause of the gateway may have hidden the close
+	together := new(leftTogether)
 	for o := range p.ops.Iter() {
 		if o.identity == 0 || o.answered() || (o.batch == nil && o.doubt == nil) {
 			continue
 		}
-		if o.insured && o.datedToken != 0 {
-			o.token.keptUntil = p.now + doubtfulFor
+		if o.recorded { // an inquiry. The writes behind it have not been read, so nothing else would remember them anew
+			p.shared.abandoned.renew(o.token.with, p.now, life)
+		} else {
+			if o.insured && o.datedToken != 0 {
+				o.token.keptUntil = p.now + doubtfulFor
+			}
+			o.token.with, together.digests = together, append(together.digests, o.identity)
 		}
 		p.shared.abandoned.add(o.identity, o.token, p.now, life)
 	}

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -233,5 +234,28 @@ func TestAResendRunsExactlyIfTheWriteThatWasLeftHasNotApplied(t *testing.T) {
 		if ran == 0 {
 			t.Errorf("%q never ran", sent)
 		}
+	}
+}
+
+// Each resend is left while it asks about its first write, for longer in all than a write is remembered.
+func TestAPipelineThatIsSentManyTimesAppliesOnce(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			w, pipeline := newWorld(t, seed, Options{}), []string{"incr rq:{t}a", "incr rq:{t}b", "incr rq:{t}c"}
+			w.stall(20 * time.Second)
+			for answered := false; !answered; {
+				s := w.dial()
+				s.send(pipeline...)
+				answered = w.runUntil(3*time.Second, func() bool { return len(s.replies) == len(pipeline) })
+				s.close()
+				if answered && strings.Contains(fmt.Sprint(s.replies), notApplied) {
+					t.Errorf("seed %d: it got %s", seed, s.replies)
+				}
+			}
+			if counts := w.dial().ask("mget rq:{t}a rq:{t}b rq:{t}c"); strings.Contains(counts, "2") {
+				t.Errorf("seed %d: the counts are %s", seed, counts)
+			}
+			w.finish()
+		})
 	}
 }

@@ -157,6 +157,8 @@ type doubt struct {
 	// body is the write's own while an inquiry has its place. applied means that an inquiry has found its record.
 	body    []byte
 	applied bool
+	// behind means that the write is behind a failed one, so that it must not apply from now on.
+	behind bool
 }
 
 // noteTry takes in how a try at an op has ended, which began at some time.
@@ -199,7 +201,17 @@ func (p *retrier) leadsPatiently() bool { return p.ops.Len() > 0 && p.ops.Front(
 func (p *retrier) watching() bool { return (p.leadsPatiently() || p.awaitsRoom) && !p.hungUp }
 
 // distrusts reports whether an op must wait for a close that a pause may have hidden.
-func (p *retrier) distrusts(o *op) bool { return o.write && !o.guarded && p.pause.hidesClose(p.now) }
+// A pop in doubt may have its job already, and its client may time out meanwhile. So it begins an inquiry instead, which takes no job.
+func (p *retrier) distrusts(o *op) bool {
+	if !o.write || o.guarded || !p.pause.hidesClose(p.now) {
+		return false
+	}
+	if o.mayInquire() {
+		p.inquire(o)
+		return false
+	}
+	return true
+}
 
 // detains begins a vigil in place of a try, if the queue's first command is distrusted, or its time in doubt is over. The latter ends as UNKNOWN.
 func (p *retrier) detains(o *op) bool {
