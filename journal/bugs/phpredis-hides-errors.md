@@ -27,6 +27,9 @@ So it throws only if an earlier reply is an error, if the line begins with a pos
 
 So each reply moves the wrong answer to another library or version. The fix belongs in the library: it should check the type of that line.
 
+A fourth look followed [the change that made pops patient](../a-stall-costs-no-job.md), on paper only. Every `EXEC` could get a token, and wait once it is in doubt. But its `NOTAPPLIED` would still be hidden, and every other library's transaction would outlast its timeout and be sent again.
+So the manual now names the setting that cures it, the name `patient`.
+
 The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.py`). But there such a transaction has never applied, so this stays open.
 
 **Cost.** None.

@@ -14,10 +14,9 @@ That held in one run, and lost 3 jobs in the next, with the keys on other nodes.
 So a pipeline of up to 64 answered writes, all patient, is now judged write by write. An answered one counts only against a pipeline with the same first bytes.
 
 A resend is not read beyond its first question. So the writes behind that were forgotten 12 s after the first close, and counted twice in a stall of 16 s.
-To remember such a pipeline whole made its next resend fail, and lost a job in the test. So a client that leaves during a question renews the writes that were left with that one (`TestAPipelineThatIsSentManyTimesAppliesOnce`, `late_resend_of_a_pipeline_counts_twice`).
+To remember such a pipeline whole made its next resend fail, and lost a job in the test. So a client that leaves during a question renews the writes that were left with that one (`TestAPipelineThatIsSentManyTimesAppliesOnce`, `late_resend_of_a_pipeline_counts_twice`, `second_resend_is_refused_though_nothing_applied`).
 
-**What is left.** So a pipeline's second resend gets `UNKNOWN`, even if nothing has applied (`second_resend_is_refused_though_nothing_applied`).
-If every resend times out too, the write does not apply. [Sidekiq's own adds do](sidekiq-loses-retries.md).
+**What is left.** If every resend times out too, the write does not apply. [Sidekiq's own adds do](sidekiq-loses-retries.md).
 
 **Cost.** One more write for each resend.
 

@@ -16,9 +16,8 @@
 
 **What that broke.** The minute first counted from when the gateway saw the close. After a pause of 75 s, an old `ZADD schedule` replaced a confirmed score. It now counts from the write's arrival (`TestAPauseOfTheGatewayDoesNotLengthenAnOrphansLife`, `orphan_lands_long_after_its_minute`).
 
-**What is left.** If the gateway itself is paused for that long, it finds the close before it reads the write, and the job is lost (`sidekiq_loses_retries_at_a_paused_gateway`). To run it then could put it behind another connection's later command on its key.
-A job that has used up its retries is put in `dead` by a transaction that also trims that set, and is given up as before.
+**What is left.** A job that has used up its retries is put in `dead` by a transaction that also trims that set, and is given up as before.
 
 **Cost.** Such a write can apply up to a minute after its client has gone. Commands on its key through that gateway wait for it. Its resend gets `UNKNOWN` though the job is queued.
 
-**Test.** `TestAJobThatIsPutBackInAStallIsKeptOnceThoughItsClientHasLeft`, `TestOrphansLandBeforeLaterCommands`, `TestNoOtherWriteOutlivesItsClient` and `sidekiq_loses_retries_in_a_stall`.
+**Test.** `TestAJobThatIsPutBackInAStallIsKeptOnceThoughItsClientHasLeft`, `TestOrphansLandBeforeLaterCommands`, `TestNoOtherWriteOutlivesItsClient`, `sidekiq_loses_retries_in_a_stall` and `sidekiq_loses_retries_at_a_paused_gateway`.

@@ -334,7 +334,7 @@ func TestAPopThatHasAppliedIsAnsweredAtOnceAfterAPauseOfItsGateway(t *testing.T)
 				w, tries := newWorld(t, 1, Options{}), 0
 				s := w.dial()
 				s.ask("rpush jobs two one")
-				w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+				w.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
 					if tries++; tries > 1 {
 						return apply()
 					}
