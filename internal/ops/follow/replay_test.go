@@ -8,14 +8,17 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 	"github.com/spotkv/spotkv/internal/redis/ingest"
@@ -405,4 +408,29 @@ func TestAFeedsEditMayPassTheLimitOnItsKey(t *testing.T) {
 	}
 	r.at.Position = r.position
 	wantError(t, b.play(r, "xadd events 1000 f v"), "would exceed the limit")
+}
+
+func TestAFollowersOwnFeedHasEachWriteOfItsSource(t *testing.T) {
+	b := newBench(t, 1)
+	var records []string
+	b.shards.Shard(0).Fed = func(encoded []byte) {
+		must(t, (&change.Change{Records: encoded}).EachRecord(func(r *change.Record) error {
+			records = append(records, fmt.Sprintf("%d %.10s", r.Kind, feedtest.Describe(r)))
+			return nil
+		}))
+	}
+	r := b.start()
+	must(t, b.play(r, "set order new", "set order paid", "del order"))
+	wantError(t, b.play(r, "set text a", "incr text"), "not an integer")
+	if want := []string{"1 order new", "1 order paid", "3 order", "1 text a"}; !slices.Equal(records, want) {
+		t.Errorf("the records are %q", records)
+	}
+
+	// Together these are more than one change of the feed can carry.
+	r, records = b.start(), nil
+	r.at.Position = 1 << 20
+	must(t, b.play(r, append([]string{"setrange {t}a 4000000 x"}, slices.Repeat([]string{"copy {t}a {t}b replace"}, 5)...)...))
+	if len(records) != 6 || slices.ContainsFunc(records, func(r string) bool { return r[0] != '1' }) {
+		t.Errorf("the records are %q", records)
+	}
 }

@@ -38,6 +38,8 @@ type capturing struct {
 	eval.Captured
 	// lost, unless it is empty, says why some change can have no record.
 	lost string
+	// earlier means that it has records of other requests than the one being captured.
+	earlier bool
 	// committed has the records that a transaction staged, if the call is its commit.
 	committed []byte
 
@@ -133,6 +135,7 @@ func (x *Request) capture() {
 	defer x.forgetHeads(heads)
 	to := &x.capturing
 	before := len(to.Records)
+	to.earlier = before > 0
 	if len(to.committed) > 0 {
 		to.Records = append(to.Records, committedRecords(heads, to.committed)...)
 		to.committed = nil
@@ -158,6 +161,9 @@ func (x *Request) capture() {
 	x.chargeRecords(len(to.Records) - before)
 }
 
+// EndRequest is for a command that repeats several requests of another store. The changes since its last call get their own records.
+func (x *Request) EndRequest() { x.capture() }
+
 // forgetHeads lets the next request begin with no touches. An idle worker would otherwise keep the heads' rows in memory.
 func (x *Request) forgetHeads(heads []changedHead) {
 	clear(heads)
@@ -171,9 +177,9 @@ func (x *Request) chargeRecords(bytes int) {
 }
 
 // exceedFeed refuses a request that has changed more than the feed can carry.
-// A commit, a sweep or a follower's write cannot be refused, and so makes a gap.
+// A commit, a sweep or a tool's write cannot be refused, and so makes a gap. But a follower sends a refused batch again in halves.
 func (x *Request) exceedFeed() {
-	if x.Admitted || x.Operator {
+	if x.Admitted || (x.Operator && (!x.Following || !x.capturing.earlier)) {
 		x.capturing.lost = whyTooLarge
 	} else {
 		x.Refused = cmp.Or(x.Refused, ErrFeedSize)

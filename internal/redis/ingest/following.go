@@ -362,9 +362,14 @@ func followChanges(x *command.Request, reached *uint64, _ uint64, args command.A
 		} else if position <= *reached {
 			continue
 		}
-		if err := cmp.Or(follower{x}.change(command.DB(db), words), x.Exceeded()); err != nil {
+		if err := (follower{x}).change(command.DB(db), words); err != nil {
 			return err
-		} else if !partial {
+		}
+		x.EndRequest()
+		if err := x.Exceeded(); err != nil {
+			return err
+		}
+		if !partial {
 			*reached = position
 		}
 	}
