@@ -8,6 +8,7 @@
 
 **Fix.** A client on one tag claims the line before its first try. Later ones go behind it, and nobody is called until it has its reply or has sat down.
 The test of a stall of 10 s then showed a second way. A client that has waited for 2 s looks at its key, to learn of a wrong type, and took a job that it found there. It now keeps its claim during that look, and leaves what it finds to the line once.
+A tester found a third, in stalls that outlast a hold. The claim ended whenever the first client's kernel had not been heard for half a second, which is usual. It now ends only if that client's close may be hidden (`waiters_lose_their_order_in_a_cut`).
 
 **What is left.** A command on several tags claims nothing, since another shard's stall would hold up the line. Nor does `XREADGROUP`, whose first try also makes its consumer.
 

@@ -18,3 +18,5 @@
 **Cost.** Seven bytes for each such token, and a row for each refusal.
 
 **Test.** `TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext`, its plant, and `test/faults/refused_write_lands_behind_the_next.py`. Both tests failed before the fix.
+
+**Later.** The case of the cut-over was run at last, with pipelines of 2, 4 and 40 writes, and did not show (`TestAWriteThatAShutShardHasRefusedDoesNotLandBehindTheNext`). A short pipeline sends no later write before it has the refusal. In a long one, none landed while the first was refused.

@@ -15,6 +15,7 @@
 | **The four adds that Sidekiq uses to queue a job** | Chosen. Each member is a job of its own, so a late one overwrites nothing |
 
 **What that broke.** The minute first counted from when the gateway saw the close. After a pause of 75 s, an old `ZADD schedule` replaced a confirmed score. It now counts from the write's arrival (`TestAPauseOfTheGatewayDoesNotLengthenAnOrphansLife`, `orphan_lands_long_after_its_minute`).
+And one fence stood for all of a connection's orphans, so a queue whose shard was down held up `queues`, and with it every push. Each now goes by itself, and a transaction leaves none (`TestAnOrphanWhoseShardIsDownHoldsUpNoOtherTag`, `orphans_hold_up_healthy_shards`).
 
 **What is left.** A job that has used up its retries is put in `dead` by a transaction that also trims that set, and is given up as before.
 

@@ -36,6 +36,8 @@ func TestTheFirstWaiterGetsAJobThatComesDuringAStall(t *testing.T) {
 				w.prompt = true // as calls to one leader keep their order
 				first, pusher, second := w.dial(), w.dialAs("patient"), w.dial()
 				w.stall(stall)
+				w.after(stall-100*ms, func() { first.cutOffAt = w.Mono() - 600*ms }) // a kernel is heard only once a second
+				w.after(stall+1200*ms, func() { first.cutOffAt = 0 })
 				first.send("blpop jobs 0")
 				w.run(150 * ms)
 				pusher.send("rpush jobs one")

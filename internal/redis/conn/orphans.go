@@ -13,7 +13,7 @@ import (
 // Sidekiq gives a command a few seconds, and then drops the job that it was putting back. A Valkey that stands still runs such a command
 // when it wakes, so the job is kept. The gateway does the same for the writes that only add to Sidekiq's queues, which overwrite nothing
 // if they are late. They become orphans when their client times out. An orphan is tried with its own token until a minute after it came,
-// and behind a fence, so that it still comes before every later command on its tags through this gateway.
+// and behind a fence, so that it still comes before every later command on its tag through this gateway.
 
 // orphanRest is the pause between an orphan's tries, and between its looks at the fences ahead of it.
 const orphanRest = 100 * time.Millisecond
@@ -31,22 +31,15 @@ func addsJobs(spec *command.Spec, args command.Args) bool {
 	return false
 }
 
-// orphans are one connection's, in their order.
-type orphans struct {
-	shared *Shared
-	stream *txn.Stream
-	fence  *fence
-	left   []orphan
-	// held is their memory, and until is when they are given up.
+// orphan is such a write. Each goes by itself, so that one whose shard is down holds up no other tag.
+type orphan struct {
+	shared  *Shared
+	stream  *txn.Stream
+	request txn.Request
+	fence   *fence
+	// held is its memory, and until is when it is given up.
 	held  int
 	until time.Duration
-}
-
-type orphan struct {
-	request txn.Request
-	tags    []uint64
-	// ahead asks for the fences that it must wait for.
-	ahead fenceQuery
 }
 
 // leaveOrphans is for a client that has timed out. If all its unanswered writes only add jobs, they go on without it until some time.
@@ -62,49 +55,42 @@ func (p *pipeline) leaveOrphans(until time.Duration) {
 		return
 	}
 	s := p.shared
-	all := &orphans{shared: s, stream: s.coordinator.NewStream(), fence: &fence{owner: p}, until: until}
-	size := 0
 	for _, o := range writes {
 		if o.doubt == nil { // so that a client which still reads gets UNKNOWN
 			o.doubt = &doubt{failure: errOrphaned, until: Never}
 		}
-		next := orphan{tags: append([]uint64{o.hash}, o.others...), ahead: fenceQuery{p, true, o.lastFence}}
-		next.request = txn.Request{Proto: o.proto, Body: bytes.Clone(o.body), Write: true, Patience: router.Overdue, Holders: o.holders}
-		if !o.spans() {
-			next.request.Tag = o.hash
-		}
-		all.left = append(all.left, next)
-		s.fences.raise(all.fence, next.tags)
-		size += o.bytes()
+		next := &orphan{shared: s, stream: s.coordinator.NewStream(), fence: &fence{owner: p}, until: until}
+		next.request = txn.Request{Proto: o.proto, Body: bytes.Clone(o.body), Tag: o.hash, Write: true, Patience: router.Overdue, Holders: o.holders}
+		s.fences.raise(next.fence, []uint64{o.hash})
+		s.hold(&next.held, o.bytes())
+		s.After(orphanRest, next.try)
 	}
-	s.hold(&all.held, size)
-	s.After(orphanRest, all.try)
 }
 
-// try sends the first of them, or ends them all.
-func (all *orphans) try() {
-	s := all.shared
-	if len(all.left) == 0 || s.Mono() >= all.until || s.failsAt.Load() != 0 {
-		s.fences.lift(all.fence)
-		s.hold(&all.held, 0)
+// try sends it, once the earlier fences on its tag have been lifted.
+func (o *orphan) try() {
+	s := o.shared
+	switch {
+	case s.Mono() >= o.until || s.failsAt.Load() != 0:
+		o.end()
+		return
+	case s.fences.holdsUp(o.request.Tag, fenceQuery{write: true, upTo: o.fence.number - 1}):
+		s.After(orphanRest, o.try)
 		return
 	}
-	first := &all.left[0]
-	if slices.ContainsFunc(first.tags, func(tag uint64) bool { return s.fences.holdsUp(tag, first.ahead) }) {
-		s.After(orphanRest, all.try)
-		return
-	}
-	first.request.Deadline = min(all.until, s.Mono()+s.WriteHold)
-	all.stream.Run([]txn.Request{first.request}, func(results []txn.Result) {
-		err, rest := results[0].Err, time.Duration(0)
-		switch {
-		case err == nil:
-			all.left = all.left[1:]
-		case mayPass(err):
-			first.request.Holders, rest = router.HoldersIn(err), orphanRest
-		default:
-			all.left = nil
+	o.request.Deadline = min(o.until, s.Mono()+s.WriteHold)
+	o.stream.Run([]txn.Request{o.request}, func(results []txn.Result) {
+		err := results[0].Err
+		if err == nil || !mayPass(err) {
+			o.end()
+			return
 		}
-		s.After(rest, all.try)
+		o.request.Holders = router.HoldersIn(err)
+		s.After(orphanRest, o.try)
 	})
+}
+
+func (o *orphan) end() {
+	o.shared.fences.lift(o.fence)
+	o.shared.hold(&o.held, 0)
 }

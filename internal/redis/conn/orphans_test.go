@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
 )
 
 // leaveTwice sends some commands into a stall as Sidekiq 8 does: it gives them 3 s, and tries once more.
@@ -19,9 +21,8 @@ func (w *world) leaveTwice(commands []string) {
 
 func TestAJobThatIsPutBackInAStallIsKeptOnceThoughItsClientHasLeft(t *testing.T) {
 	for sent, count := range map[string]string{
-		"zadd retry 1 job":                           "zcard retry",
-		"sadd queues a;lpush queue:a job":            "llen queue:a",
-		"multi;sadd queues a;lpush queue:a job;exec": "llen queue:a",
+		"zadd retry 1 job":                "zcard retry",
+		"sadd queues a;lpush queue:a job": "llen queue:a",
 	} {
 		for seed := range uint64(10) {
 			synctest.Test(t, func(t *testing.T) {
@@ -51,6 +52,25 @@ func TestOrphansLandBeforeLaterCommands(t *testing.T) {
 			w.finish()
 		})
 	}
+}
+
+func TestAnOrphanWhoseShardIsDownHoldsUpNoOtherTag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		shardOf := func(key string) cluster.ShardID { return w.Map().ShardOf(cluster.Hash([]byte(key))) }
+		queue := "queue:a"
+		for shardOf(queue) == shardOf("queues") {
+			queue += "a"
+		}
+		w.stall(4 * time.Second)
+		w.awayUntil[shardOf(queue)] = w.Mono() + 50*time.Second
+		w.leaveTwice([]string{"sadd queues a", "lpush " + queue + " job", "sadd queues b"})
+		began := w.Mono()
+		if got := w.dial().ask("scard queues"); got != "2" || w.Mono()-began > time.Second {
+			t.Errorf("it got %s after %v", got, w.Mono()-began)
+		}
+		w.finish()
+	})
 }
 
 func TestNoOtherWriteOutlivesItsClient(t *testing.T) {

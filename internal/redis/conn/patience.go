@@ -144,7 +144,7 @@ func (p *pipeline) keepVigil() {
 		p.pingShard()
 	case o.patient && (p.retries.distrusts(o) || p.host.Traffic().Unheard > heardWithin):
 		v.tryAt = p.now + heardWithin/5
-		if o.stalls != nil {
+		if o.stalls != nil && p.retries.pause.hidesClose(p.now) {
 			o.stalls(true)
 		}
 	default:

@@ -26,8 +26,6 @@ type transaction struct {
 
 	// patient means that a queued command or a WATCH was, and takes that one may take a job.
 	patient, takes bool
-	// doesMore means that one of them does more than add jobs.
-	doesMore bool
 
 	write    bool
 	tags     tags
@@ -77,7 +75,6 @@ func (c *session) admitTags(spec *command.Spec, args command.Args) error {
 	c.tx.tags = on
 	c.tx.patient = c.tx.patient || c.patient
 	c.tx.takes = c.tx.takes || c.takes
-	c.tx.doesMore = c.tx.doesMore || !c.addsJobs
 	return nil
 }
 
@@ -134,7 +131,6 @@ func (c *session) exec(command.Args) ([]byte, error) {
 	}
 	args, o := command.Transaction(t.tokens, t.commands), op{hash: t.tags.first(), others: t.tags.others, write: t.write}
 	c.patient, c.takes = c.patient || t.patient, t.takes
-	c.addsJobs = !t.doesMore
 	identity := command.Args{t.tokens, binary.BigEndian.AppendUint64(nil, t.digest)}
 	if t.selects == nil || *t.selects == t.db {
 		c.submitUnlessResent(o, args, identity, nil)
