@@ -34,6 +34,8 @@ It also made followers load without end once clocks had been set *right*: each l
 
 **"A segment's latest date is never before its cut."** A shipper that starts during an outage has read no clock, so `now` was taken for a moment long past. Such a segment now says so, and readers wait for another.
 
+**"One pair of dates will do for all cells."** With one cell's clocks five minutes ahead, `now` waited for the slowest cell to pass the fastest. A header now has a pair for each.
+
 **"Ten seconds of drift are harmless."** A reboot of six seconds made every later lock of six seconds vanish in the second region. The bound is now one second, and in doubt a follower chooses the longer lifetime.
 
 ## What it costs

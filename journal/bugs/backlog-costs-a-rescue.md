@@ -17,5 +17,7 @@ The drop alone would have passed the script, and not the true case: an entry del
 **Cost.** A small cluster outlasts a shorter outage of its shipper: 1.25 GB a node with no stated link, where it was 4 GiB.
 
 **What is left.** A node with many keys may keep a quarter as much in changes, and its rescue takes that much longer. A parked shard drops nothing.
+Small shards escape both the drop and the snapshot's rule, which have floors of 1 and 4 MiB. A model tester lost 3 to 6 of 32 shards that way, with 38 MB of keys, 18 MB of recent changes and one link of 16 Mbit/s.
+That happened with the shipper running too, and in 0.10. It is open: `feed_costs_a_thin_rescue`.
 
 **Test.** `TestOnlyALateBacklogIsGivenUpInAWave`, `TestASnapshotLeavesOutASpanOfDeletedRowsThatFillsItsTables`.

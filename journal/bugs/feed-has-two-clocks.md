@@ -18,7 +18,7 @@
 
 **The fix bred three more,** which a model tester found: `reboot_moves_the_feeds_past`, `reboot_shortens_the_followers_lifetimes` and `restore_after_a_clock_step_drops_sessions`. They are among that page's wrong guesses.
 In a fourth, a shipper of 0.10 could not decode a change with a lead, took the shards for silent, and wrote a gap (`old_shipper_makes_a_gap_in_an_upgrade`). Its fetch has no mark, so a leader now gives it changes without leads.
-A second tester found three in those fixes: `second_step_drops_the_sessions`, `clock_set_right_reloads_for_ever` and `now_is_long_ago_after_an_outage`.
+A second tester found four in those fixes: `second_step_drops_the_sessions`, `clock_set_right_reloads_for_ever`, `one_cells_clocks_stop_now` and `now_is_long_ago_after_an_outage`.
 
 **Test.** `TestAStepOfTheClocksChangesNoRestore`, `TestAStepOfEitherRegionsClocksChangesNoLifetime`, `TestARebootMovesNoDateOfThePast`, `TestAPastDateMovesOnlyIfTheClocksWereSetBack`, `TestAnUndoTouchesOnlyTheMatchingKeysThatHaveChanged` and `feed_meets_clocks_and_places`.
 The simulation now requires every confirmed write to be in the feed once it reaches a `now`, and every expiry to be exact. `TestFeedClockAndHistoryMutants` plants the bugs again.

@@ -254,5 +254,5 @@ func (n *Now) ReachedBy(h *feed.Header) bool {
 	if n.header == nil && h.Number >= n.cutLater && !h.Untimed {
 		n.header = new(*h)
 	}
-	return n.header != nil && h.Through > n.header.By(h.Leads).Latest
+	return n.header != nil && h.Passes(n.header.Cut())
 }

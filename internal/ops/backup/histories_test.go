@@ -14,6 +14,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/ops/feed/changes"
 	"github.com/spotkv/spotkv/internal/ops/feed/feedtest"
@@ -219,6 +220,18 @@ func TestNowIsNotTakenFromAShipperThatHasReadNoClock(t *testing.T) {
 	for i, h := range []feed.Header{{Latest: 1000, Untimed: true}, {Latest: 1000, Untimed: true}, {Through: 2000, Latest: 9000}, {Through: 9001, Latest: 9500}} {
 		h.Number = 8 + uint64(i)
 		if reached := now.ReachedBy(&h); reached != (i == 3) {
+			t.Errorf("segment %d reaches it: %v", h.Number, reached)
+		}
+	}
+}
+
+func TestNowGoesByEachCellsOwnClock(t *testing.T) {
+	now, leads := backup.NowAfter(&feed.Header{Number: 7}), &clock.Leads{Shards: 4, Cells: []cluster.Millis{0, hour}}
+	for i, through := range [][2]cluster.Millis{{0, 0}, {0, 0}, {2001, 2000}, {2000, 2001}, {2001, 2001}} {
+		latest := cluster.Millis(i+1) * 1000
+		h := feed.Header{Number: 8 + uint64(i), Through: through[0], Latest: hour + latest, Leads: leads,
+			Cells: []feed.CellDates{{Through: through[0], Latest: latest}, {Through: hour + through[1], Latest: hour + latest}}}
+		if reached := now.ReachedBy(h.By(leads)); reached != (i == 4) {
 			t.Errorf("segment %d reaches it: %v", h.Number, reached)
 		}
 	}

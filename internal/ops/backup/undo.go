@@ -48,7 +48,7 @@ type undoing struct {
 
 // PlanUndo makes an Undo in an empty place, of the matching keys that have changed between the moment and when the undo began.
 func (m *Moment) PlanUndo(ctx context.Context, to Storage, began clock.Time, o Options) (*Undo, error) {
-	last, reached, err := o.awaitFeed(ctx, m.place, func(h *feed.Header) bool { return h.Through >= began.By(h.Leads).Latest() })
+	last, reached, err := o.awaitFeed(ctx, m.place, func(h *feed.Header) bool { return h.Passes(began.Add(-1)) })
 	if err == nil && !reached {
 		err = fmt.Errorf("it is not known which keys have changed: %s", whyBehind(last))
 	}

@@ -95,7 +95,7 @@ func AwaitNow(ctx context.Context, place Storage, o Options) (clock.Time, error)
 	case !reached:
 		return clock.Time{}, errors.New(whyBehind(last))
 	}
-	return clock.At(now.header.Latest, now.header.Leads), nil
+	return now.header.Cut(), nil
 }
 
 func whyBehind(last *feed.Header) string {

@@ -48,6 +48,8 @@ type Header struct {
 	Through, Latest cluster.Millis
 	// Untimed means that the shipper had yet to read some cell's clock. It is written from cluster format 9 on.
 	Untimed bool `cbor:",omitempty"`
+	// Cells has the two dates for each founded cell's shards, if there are several. Their clocks may disagree. It is written from cluster format 9 on.
+	Cells []CellDates `cbor:",omitempty"`
 	// Leads are those by which the header has its dates. Like Serial and Marks, they are written from cluster format 9 on.
 	Leads *clock.Leads `cbor:",omitempty"`
 	// Serial rises from segment to segment, from the date at which the feed began, and no faster than time. So it also rises from one feed to its successor.
@@ -67,6 +69,35 @@ type Header struct {
 	Forced bool `cbor:",omitempty"`
 }
 
+// CellDates are a Header's, for some of the shards.
+type CellDates struct {
+	_               struct{} `cbor:",toarray"`
+	Through, Latest cluster.Millis
+}
+
+// Cut returns a moment that is no earlier than the one at which the segment was cut, unless it is Untimed.
+func (h *Header) Cut() clock.Time {
+	t := clock.At(h.Latest, h.Leads)
+	for cell := range min(len(h.Cells), len(t.Cells)) {
+		t.Cells[cell].Date = h.Cells[cell].Latest
+	}
+	return t
+}
+
+// Passes reports whether the feed up to here has every write that was acknowledged by a moment.
+func (h *Header) Passes(t clock.Time) bool {
+	for cell, reading := range t.Cells {
+		through := h.Through
+		if len(h.Cells) == len(t.Cells) {
+			through = h.Cells[cell].Through
+		}
+		if through <= h.Leads.Spell(cluster.ShardID(cell), reading) {
+			return false
+		}
+	}
+	return true
+}
+
 // Rank returns the number with which the positions of the segment's lines begin.
 func (h *Header) Rank() uint64 { return max(h.Serial, h.Number) }
 
@@ -76,7 +107,13 @@ func (h *Header) By(leads *clock.Leads) *Header {
 	if h.Leads == nil || leads == nil {
 		return &moved
 	}
-	moved.Leads, moved.Gaps = leads, slices.Clone(h.Gaps)
+	moved.Leads, moved.Gaps, moved.Cells = leads, slices.Clone(h.Gaps), slices.Clone(h.Cells)
+	for cell, dates := range h.Cells {
+		shard := cluster.ShardID(cell)
+		lead, known := h.Leads.Of(shard)
+		moved.Cells[cell].Through = leads.Spell(shard, clock.Reading{Date: dates.Through, Lead: lead, HasLead: known})
+		moved.Cells[cell].Latest = leads.Spell(shard, clock.Reading{Date: dates.Latest, Lead: lead, HasLead: known})
+	}
 	moved.Through, _ = h.Leads.Respell(h.Through, leads)
 	_, moved.Latest = h.Leads.Respell(h.Latest, leads)
 	for i, gap := range h.Gaps {

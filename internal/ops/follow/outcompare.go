@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/backup"
+	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
@@ -117,13 +118,22 @@ func (p *Proof) awaitServer(ctx context.Context) (outPosition, error) {
 		switch {
 		case err != nil:
 			return at, err
-		case at.Segment != 0 && at.Through > now.By(at.Leads).Latest():
+		case at.Segment != 0 && p.passes(ctx, &at, now):
 			return at, nil
 		case time.Since(began) > stalledAfter:
 			return at, errors.New("the keys cannot be compared, since the server does not catch up: is `spotkv export --follow` running?")
 		}
 	}
 	return outPosition{}, err
+}
+
+// passes reports whether a position is known to have every write up to a moment. Only its last segment has a date for each cell.
+func (p *Proof) passes(ctx context.Context, at *outPosition, t clock.Time) bool {
+	if passed := at.Through > t.By(at.Leads).Latest(); passed || len(t.Cells) == 1 {
+		return passed
+	}
+	last, err := feed.At(p.out.From, at.Segment-1).ReadHeader(ctx)
+	return err == nil && last.Passes(t)
 }
 
 var errUnnamed = errors.New("the server has been loaded anew, so it is not known which keys have changed since they were compared")

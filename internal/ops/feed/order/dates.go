@@ -147,9 +147,26 @@ func (s *Sequencer) date(h *feed.Header, now time.Duration) {
 			gap.Until = h.Latest
 		}
 	}
+	if h.Leads != nil && len(s.cells) > 1 && s.knowsTime() {
+		h.Cells = s.cellDates(now)
+	}
 	if h.Leads != nil || s.last.Serial != 0 {
 		h.Serial, h.Untimed = s.nextSerial(h, max(spelling.Latest(), running)), !s.knowsTime()
 	}
+}
+
+func (s *Sequencer) cellDates(now time.Duration) []feed.CellDates {
+	dates := make([]feed.CellDates, len(s.cells))
+	for cell := range dates {
+		latest := s.cells[cell].latest(now)
+		dates[cell] = feed.CellDates{Through: latest, Latest: latest}
+	}
+	for _, sh := range s.shards {
+		if own := &dates[s.spec.FoundedIn(sh.id)]; !sh.absent || len(sh.queue) > 0 {
+			own.Through = min(own.Through, s.wholeUntil(sh))
+		}
+	}
+	return dates
 }
 
 // nextSerial begins at the date, and rises as the running time does. So wall clocks that are ahead for a while leave no trace in it,
