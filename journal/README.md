@@ -51,6 +51,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Standbys without the planner, and leaders that even out](stand-ins.md)
 - [Why the full fleet healed late](a-starved-planner.md)
 - [Healing dense nodes](dense-nodes.md)
+- [Resuming a fetch](resuming-a-fetch.md)
 
 ## Failure and overload
 
@@ -70,6 +71,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Overload: where the queue was, and prompt refusals](overload.md)
 - [Retry storms](retry-storms.md)
 - [Passing over machines that lag, and what else the slowest writes wait for](passing-over.md)
+- [How many nodes one request may cost](holders.md)
 
 ## Time
 
@@ -189,6 +191,10 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A second region](second-region.md)
 - [A short cut-over from Redis](short-cut-over.md)
 - [Undoing in place, and moving out live](undo-and-moving-out.md)
+- [Retiring a machine before it is ended](retiring-machines.md)
+- [The feed's clock](the-feeds-clock.md)
+- [Positions in the feed, and their histories](positions-and-histories.md)
+- [Calling a cut-over off](calling-off.md)
 
 ## Testing
 
@@ -248,6 +254,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A stream is one counted tree](streams.md)
 - [Cluster clients, places, and the libraries that prove them](cluster-port-and-libraries.md)
 - [Messages that overtake a subscription](unconfirmed-subscriptions.md)
+- [A stall costs no job](a-stall-costs-no-job.md)
 
 ## Growth
 

@@ -48,7 +48,8 @@ Take a transaction on a shard A, which has saved its try, and the hot shard H, w
 1. H saved the try, and showed its rows to a reader before it went. A must show its own.
 2. H never got the try, or refused it. A must never show them.
 
-The gateway and A have heard the same in both. `TestTermOnlyAHotShardThatIsAwayKnowsHowItsTransactionEnded` plays that pair.
+The gateway and A have heard the same in both. `TestOpenBugKeysStayLockedWhileATransactionsHotShardIsAway` plays that pair.
+Another model read this, and did not take it for a proof. It holds only once the hot shard applies without a lock, which was chosen for speed. So the bug stays open.
 To abort safely in both, H would have to keep its rows from readers until somebody else had saved its vote. That is the lock which this design removes.
 
 So the choice is between these locks and the first row of the table: with no fault at all, a p99 of 3.4 s and 3.3% of transactions failed. The locks are of the few transactions in flight, and only while a shard has lost its majority. They stay.

@@ -4,70 +4,78 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 ## Open
 
-- [With five spot pools, all anchors stay on one on-demand machine](anchors-stay-on-one-machine.md)
-- [Bulk loads of small commands on shared keys wait, and are refused in part](bulk-loads-wait-for-the-reserve.md)
-- [On busy processors p99 is over 50 ms, and the full fleet is not steady](busy-processors.md)
-- [`cell-storm` fails now and then](cell-storm-fails-now-and-then.md)
+- [Clones that nothing tells apart can cost a shard its last writes](../clones-and-the-last-write.md)
+- [With five spot pools, all anchors stay on one on-demand machine (open)](anchors-stay-on-one-machine.md)
+- [A dead machine that the cluster had forgotten blocked its pool (open in part)](autoscaler-and-forgotten-machines.md)
+- [Unshipped changes cost a shard its rescue](backlog-costs-a-rescue.md)
+- [Writes behind a failed one were applied (open)](behind-failed-write.md)
+- [Bulk loads of small commands on shared keys wait, and are refused in part (open)](bulk-loads-wait-for-the-reserve.md)
+- [On busy processors p99 is over 50 ms, and the full fleet is not steady (open)](busy-processors.md)
+- [`cell-storm` fails now and then (open)](cell-storm-fails-now-and-then.md)
+- [Django Channels loses messages when consumers end, as on a distant Valkey (open in part)](channels-loses-messages.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
 - [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
-- [A signal just after a start killed the process, or was lost](early-signal.md)
-- [A hash's expired fields made reads slow](expired-fields-cost.md)
-- [Expiry events waited for deletions, and for other shards](expiry-events-wait.md)
-- [A failed `WATCH` aborts the next caller's transaction](failed-watch-in-a-pool.md)
-- [An overloaded cell takes a live machine for dead now and then](false-verdicts-in-a-burst.md)
-- [The source's fence and its lifting crossed](fence-and-lifting-cross.md)
-- [A filled node that has been replaced can keep its files](filled-node-keeps-its-files.md)
-- [A fleet with full disks could not be backed up beside transactions](full-fleet-has-no-backup.md)
-- [Hot transactions through 256 gateways collapse on an overloaded machine](hot-keys-on-a-starved-machine.md)
-- [A starved leader of a hot shard called itself slow in a dip of its traffic](hot-leader-called-slow.md)
-- [A large value crosses a thin link twice](large-values-on-thin-links.md)
-- [A reboot of the last old node closed an upgrade's way back](last-old-node-away.md)
-- [A learner that had its copy was dropped and added again](learner-added-again.md)
-- [Several pairs of twins outbid each other without end](many-twins-outbid-each-other.md)
-- [Under an overload of large writes, not every move ends within the notice](moves-miss-notice.md)
-- [A new machine waits up to 18 s for its cell](newcomer-waits-for-its-cell.md)
-- [A notice with no `Date` header was heeded late, or days early](notice-without-a-date-header.md)
-- [`DEL` fails while another program keeps filling the disks](others-keep-filling.md)
-- [Thousands of shards on one core do not always park in time](parking-late-on-one-core.md)
-- [phpredis turns errors into ordinary answers](phpredis-hides-errors.md)
-- [Rescues that each take a third of the notice queue at one machine](rescues-queue-at-one-machine.md)
-- [A clean shutdown of every machine left all shards down](shutdown-of-all.md)
-- [Slow commands in a pipeline were taken for stalls](slow-commands-taken-for-stalls.md)
-- [Repairs stall behind a path that drops packets of under 1,280 bytes](small-packets-lost.md)
-- [Standbys wait for a replacement that has already come](standbys-await-an-early-replacement.md)
-- [With teams, repairs take longer and a wave moved five times its bytes](teams-repair-slowly.md)
-- [In a saturated cell some writes outlast their hold](unknown-under-overload.md)
-- [Failing seeds that are not mended](untraced-seeds.md)
-- [A write that stays in doubt for a minute ends a worker](write-in-doubt-ends-a-worker.md)
-- [A write that was read just before its gateway's pause landed after it](write-read-just-before-a-pause.md)
-- [Input that came as a process stopped ticking was not reported](input-lost-as-ticks-end.md)
-- [Pipelines and transactions outlasted the hold, so clients counted twice](writes-outlast-hold.md)
+- [A signal just after a start killed the process, or was lost (open)](early-signal.md)
+- [A hash's expired fields made reads slow (open)](expired-fields-cost.md)
+- [Expiry events waited for deletions, and for other shards (open)](expiry-events-wait.md)
+- [A failed `WATCH` aborts the next caller's transaction (open)](failed-watch-in-a-pool.md)
+- [An overloaded cell takes a live machine for dead now and then (open)](false-verdicts-in-a-burst.md)
+- [The source's fence and its lifting crossed (open)](fence-and-lifting-cross.md)
+- [A filled node that has been replaced can keep its files (open)](filled-node-keeps-its-files.md)
+- [A flag of the source's service lifts the fence at a restart (open)](flag-lifts-the-fence.md)
+- [Disks that drop synced data, or a clone with its memory, lose writes unnoticed (open)](forgotten-by-every-disk.md)
+- [A fleet with full disks could not be backed up beside transactions (open in part)](full-fleet-has-no-backup.md)
+- [After a gap, a lost region costs more than two seconds](gap-costs-a-region-more.md)
+- [The halt of two histories lapses (open)](halt-of-clones-lapses.md)
+- [Hot transactions through 256 gateways collapse on an overloaded machine (open)](hot-keys-on-a-starved-machine.md)
+- [A starved leader of a hot shard called itself slow in a dip of its traffic (open)](hot-leader-called-slow.md)
+- [A large value crosses a thin link twice (open)](large-values-on-thin-links.md)
+- [A reboot of the last old node closed an upgrade's way back (open)](last-old-node-away.md)
+- [A learner that had its copy was dropped and added again (open)](learner-added-again.md)
+- [Several pairs of twins outbid each other without end (open)](many-twins-outbid-each-other.md)
+- [Under an overload of large writes, not every move ends within the notice (open)](moves-miss-notice.md)
+- [A new machine waits up to 18 s for its cell (open)](newcomer-waits-for-its-cell.md)
+- [A notice with no `Date` header was heeded late, or days early (open in part)](notice-without-a-date-header.md)
+- [A leader of release 0.8 loses the writes of a wave (open in part)](old-leader-loses-writes.md)
+- [`DEL` fails while another program keeps filling the disks (open)](others-keep-filling.md)
+- [Thousands of shards on one core do not always park in time (open)](parking-late-on-one-core.md)
+- [phpredis turns errors into ordinary answers (open)](phpredis-hides-errors.md)
+- [Rescues that each take a third of the notice queue at one machine (open)](rescues-queue-at-one-machine.md)
+- [A restore to a time can have a later write without an earlier one](restore-orders-by-leaders-clocks.md)
+- [TIME went back between scripts (open)](script-time-goes-back.md)
+- [A shard stayed down with one hole in four replicas, and the fifth behind (open in part)](shared-hole-and-a-laggard.md)
+- [A clean shutdown of every machine left all shards down (open in part)](shutdown-of-all.md)
+- [Slow commands in a pipeline were taken for stalls (open)](slow-commands-taken-for-stalls.md)
+- [Repairs stall behind a path that drops packets of under 1,280 bytes (open)](small-packets-lost.md)
+- [Standbys wait for a replacement that has already come (open)](standbys-await-an-early-replacement.md)
+- [With teams, repairs take longer and a wave moved five times its bytes (open in part)](teams-repair-slowly.md)
+- [In a saturated cell some writes outlast their hold (open)](unknown-under-overload.md)
+- [Failing seeds that are not mended (open)](untraced-seeds.md)
+- [Images from before an upgrade had the true shards deleted (open in part)](verdict-on-the-true-shard.md)
+- [Waiters on several tags get a burst of jobs one by one (open in part)](waiters-across-tags-go-one-by-one.md)
+- [Pipelines and transactions outlasted the hold, so clients counted twice (open)](writes-outlast-hold.md)
 
 ## Terms of the guarantees
 
-- [Writes behind a failed one were applied](behind-failed-write.md)
-- [Django Channels loses messages when consumers end, as on a distant Valkey](channels-loses-messages.md)
 - [`cjson.encode` gives another text than Valkey and release `16adb7a` (a term)](cjson-text-changes.md)
-- [A flag of the source's service lifts the fence at a restart](flag-lifts-the-fence.md)
-- [Disks that drop synced data, or a clone with its memory, lose writes unnoticed](forgotten-by-every-disk.md)
 - [A closed connection's writes overwrote later ones (a term)](hidden-close.md)
 - [A write that was given up overwrote one that another gateway confirmed (a term)](late-write-other-gateway.md)
-- [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
 - [After an orderly reboot, shards wait for machines that hold none of their voters](orderly-reboot-waits-for-others.md)
 - [A cell of two machines does not survive an orderly stop and a reboot](parked-pair-reboots.md)
 - [One more fault stops a parked shard (a term)](parked-then-one-fault.md)
 - [After `recover`, a majority that was only cut off confirms writes that vanish (a term)](recover-cut-off-majority.md)
-- [TIME went back between scripts](script-time-goes-back.md)
-- [A shard stayed down with one hole in four replicas, and the fifth behind](shared-hole-and-a-laggard.md)
-- [Waiters on several tags get a burst of jobs one by one](waiters-across-tags-go-one-by-one.md)
 
 ## Fixed
 
+- [A cut-over that was called off opened both regions](abandon-opens-both-regions.md)
 - [`test/ablation/build` failed](ablation-build.md)
 - [A restart took an added cell's anchors for good, and two cells' anchors filled the room for rescues](anchors-across-cells.md)
 - [Anchors gathered in one zone, and stayed there](anchors-gather.md)
 - [A write that is on its way while a jump is mended can land after its `UNKNOWN`](attempt-across-a-mending.md)
 - [A leader took a write after its `UNKNOWN`, when its time and the gateway's differed](attempt-outlasts-its-hold.md)
+- [The autoscaler bought machines for another cluster](autoscaler-and-other-clusters.md)
+- [The autoscaler ended machines that had been filled again](autoscaler-ends-filled-machines.md)
+- [The autoscaler did too much or too little when part of its world was broken](autoscaler-with-partial-knowledge.md)
 - [Transactions that waited for an unavailable shard kept a hot key from everyone](away-shard-blocks-hot-key.md)
 - [A large range could not be removed](backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
@@ -77,14 +85,18 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A backup gave up on shards that served](backup-patience.md)
 - [A bad block deleted a voter while its standby idled](bad-block-beside-standby.md)
 - [With a different bad block in each replica, two were deleted and a notice lost the shard](bad-block-everywhere.md)
+- [After a recovery beside a bad block, pruning deleted the last copy of the lost keys](bad-block-leaves-no-mark.md)
 - [On a deep shared connection, bans began anew by themselves](ban-begins-anew.md)
 - [A client whose command filled its packets was refused for good](ban-on-a-full-packet.md)
 - [Brief blips a minute apart emptied a sound machine](blips-empty-a-machine.md)
 - [A brief shortage at a merge ended the node with "a table is corrupt"](brief-shortage-exits.md)
+- [Archived files and expired credentials stopped backups](bucket-stops-backups.md)
 - [A BullMQ queue without a tag was refused on an overloaded machine](bullmq-refused-on-a-busy-machine.md)
 - [BullMQ runs finished jobs again after its gateway's pause](bullmq-reruns-after-a-pause.md)
 - [A busy cell collapsed, and stayed down](busy-cell-collapses.md)
 - [With large rows written in many shards, some were neither moved nor parked](busy-shards-not-parked.md)
+- [`CLIENT KILL IDLE` closed busy subscribers](busy-subscriber-counts-as-idle.md)
+- [XADD MAXLEN on a full stream stopped the follower, and both kinds of cut-over](capped-stream-stops-the-follower.md)
 - [The only voter that reached the last machine was replaced, and the shard died](carrier-replaced.md)
 - [Voters that fell behind caught up slowly](catch-up-tail.md)
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
@@ -101,7 +113,9 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Many `CLIENT LIST`s kept new clients waiting](client-list-holds-up.md)
 - [Clocks that went back and were mended ended lifetimes early](clocks-back-then-mended.md)
 - [Clocks that jumped ahead together deleted live keys](clocks-jump-together.md)
+- [A client that had closed took a job](closed-client-takes-a-job.md)
 - [A closed pipeline's scripts overwrote a later write of an undeclared key](closed-pipeline-of-scripts-lands-late.md)
+- [A closed connection's script overwrote a confirmed write](closed-script-uses-a-read-key.md)
 - [A closed connection's write overwrote a later script's](closed-write-overtakes-a-script.md)
 - [redis-py could not `publish()` on the cluster port](cluster-publish-refused.md)
 - [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
@@ -111,20 +125,25 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A confirmed transaction lost one shard's half](commit-drops-its-half.md)
 - [One `CONFIG GET` stalled a gateway's other clients](config-get-stalls-gateway.md)
 - [A copied folder of release 0.8 passed for the newest backup](copied-folder-passes-for-the-newest.md)
+- [Two copied disks and one reverted disk rolled confirmed writes back](copies-beside-a-reverted-disk.md)
 - [A rescue waited behind a copy that could never be installed](copy-for-an-earlier-replica.md)
 - [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
 - [The only new copy crashed, and lacked the writes that were confirmed during its fetch](copy-lacks-the-writes-of-its-fetch.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
 - [A chain that was cut short replaced the good certificate](cut-chain-replaces-the-certificate.md)
+- [After a gateway's network was cut, workers waited for good](cut-gateway-leaves-workers-hanging.md)
 - [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
 - [A cut-over passed over servers that did not answer](cut-over-passes-silent-servers.md)
 - [A cut-over brought back a large hash's expired fields](cut-over-revives-expired-fields.md)
 - [A cut-over exited 0 without having shown that the sides are equal](cut-over-without-proof.md)
 - [A write whose second try was cut got the first try's `NOTAPPLIED`, though it had applied](cut-retry-says-notapplied.md)
+- [After a forced cut-over, a damaged first region took writes, and dropped those that were left out](damaged-region-stays-open.md)
 - [In databases 1 to 15, a long script held up its shard's new keys](database-convoy.md)
 - [One wrong clock kept shards from parking](dated-notice-on-a-wrong-clock.md)
 - [Stored dates moved though no clock had stepped](dates-move-on-busy-processors.md)
+- [`DBSIZE` counted expired keys for up to an hour](dbsize-counts-expired-keys.md)
 - [Dead machines counted as clocks, so locks lasted too long](dead-count-as-clocks.md)
+- [A dead replacement kept a wave without a planner, and shards were lost](dead-newcomer-as-planner.md)
 - [After a mended jump of the clocks, a write landed after its `UNKNOWN`](deadline-dated-ahead.md)
 - [A restart or a second notice moved a deadline later](deadlines-moved-later.md)
 - [A machine that died as congestion ended was found seconds late](death-as-congestion-ends.md)
@@ -144,6 +163,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
 - [Dropped keyspace events left their subscribers connected](dropped-events-go-untold.md)
 - [An empty cell that died stopped every rollout](empty-cell-blocks-rollouts.md)
+- [An empty queue filled its machines](empty-queue-fills-its-machines.md)
+- [A killed shipper left an empty segment](empty-segment.md)
 - [Recovered shards and restored clusters sent no keyspace events](event-setting-lost.md)
 - [Keyspace events were lost in silence beside many patterns](events-lost-beside-patterns.md)
 - [Expired fields kept a hash full](expired-fields-fill-a-hash.md)
@@ -157,6 +178,9 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [False alarms about its disk delayed a slow machine's verdict on its network](false-alarms-delay-slow.md)
 - [A move across cells told of a live key's expiry](false-expiry-across-cells.md)
 - [A far notice kept a machine empty after a near one was withdrawn](far-notice-sticks.md)
+- [The feed's tools went by their own clocks](feed-has-two-clocks.md)
+- [The feed omitted confirmed writes, with no fault and no gap](feed-merges-writes.md)
+- [With the feed on, one RPUSH crashed nodes, and a smaller one made a gap](feed-repeats-the-key.md)
 - [A fence held up reads of other tags, and its own reads were slow to fail](fence-too-wide.md)
 - [Fenced machines that returned served old values and confirmed writes that vanished](fenced-cell-returns.md)
 - [A pool whose machines were fenced wanted one for good](fenced-pool-is-wanted-for-good.md)
@@ -182,6 +206,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
 - [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
+- [A full fleet stayed full after the keys that filled it were deleted](full-fleet-stays-full.md)
+- [A full shard refused a `DEL` for the `SET` behind it](full-shard-refuses-a-pipelined-delete.md)
 - [A helping cell made further copies while first ones waited](further-copies-before-first-ones.md)
 - [A log that was damaged while the node was empty dropped all later writes](gap-on-empty-node.md)
 - [Commands across tags took a gateway to three times its memory](gateway-holds-images.md)
@@ -191,12 +217,16 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [On GKE the chart's nodes were killed before they parked](gke-kills-after-15-s.md)
 - [Go client: a cancelled write overwrote a later one](go-client-cancel.md)
 - [Go client: abandoned reads blocked every shard, and the longest hold overflowed](go-client-hold.md)
+- [The Go client's `Scan` passed a write that it had given up](go-scan-passes-a-write.md)
 - [The status called a live machine gone after the planner's zone returned](gone-after-a-zone-returns.md)
 - [One crash after two announced losses stopped shards](gone-voters-still-count.md)
 - [A script that read 500 bytes was refused as over 12 MiB](guess-fills-the-image.md)
 - [A script was refused for reading two tags of one shard in turn](guess-forgets-a-tag.md)
 - [Rows that a script never read still had it refused as over 12 MiB](guess-in-one-shard.md)
+- [In an upgrade from 0.9, half of a `MULTI` applied again](half-a-multi-again.md)
 - [In an upgrade from 0.7, a MULTI applied without its XADD](half-a-multi-in-an-upgrade.md)
+- [Ending the input refused a whole pipeline](half-close-drops-writes.md)
+- [A request that killed its leader went on to kill a majority](harmful-request-ends-a-third.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
 - [A machine that waited for its cell blamed its seeds, and never joined if they went](held-machine-is-told-nothing.md)
 - [Messages that waited for their turn took ten times their memory](held-messages-take-too-much.md)
@@ -209,16 +239,21 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A hub kept electing a candidate that could not hear it](hub-that-its-client-cannot-hear.md)
 - [The only voter that could win waited for its team without end](hub-waits-for-the-team.md)
 - [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
+- [A disk that hung under its tables was never called ailing](hung-table-writes.md)
+- [Commands across tags did not know that the feed was on, or that the cluster was shut](image-lacks-the-shards-settings.md)
 - [Import refused files of the newest Redis and Valkey](import-newer-servers.md)
 - [A replica's AOF base was imported as whole](import-replica-base.md)
+- [Input that came as a process stopped ticking was not reported](input-lost-as-ticks-end.md)
 - [One SINTER took a majority of nodes past their memory](intersection-memory.md)
 - [An intersection with a large set of another shard was never served](intersection-of-a-large-set.md)
 - [Backups and restores that spanned `recover` exited with 0, with keys missing](jobs-across-a-recovery.md)
 - [A brief jump of the clocks withdrew a notice for good](jump-ends-a-notice.md)
 - [A `keep` restore made a running `overwrite` skip its keys](keep-overtakes-overwrite.md)
+- [A killed client's writes applied after `CLIENT KILL` had replied](killed-client-goes-on.md)
 - [A shard parked on two voters without a tie-breaker](lagging-tie-breaker.md)
 - [A large command beside a long script took a small node past its memory](large-beside-script.md)
 - [An export in parts could replace a file](large-export-replaces-a-file.md)
+- [One large value stopped the recipe for Kafka for good](large-value-stops-kafka.md)
 - [One large write on thin links stopped its shard for minutes](large-write-stops-shard.md)
 - [A shard without a majority let its last copies leave](last-copies-leave.md)
 - [A wave that was taken for a shutdown lost a cell's data](last-voter-not-parked.md)
@@ -226,7 +261,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A leader whose time trailed did not park before a deadline](late-notice-deadline.md)
 - [AWS took machines late, and their nodes had dropped the notice](late-reclaim-undoes-the-rescue.md)
 - [A late report halted a new child for good](late-report-disputes-a-child.md)
+- [A late shipper turned an ended feed on again](late-shipper-turns-the-feed-on.md)
 - [The status believed a stale seed that answered late](late-stale-seed-believed.md)
+- [After a gateway's pause, later input made an old write look new](later-input-freshens-an-old-write.md)
+- [In a stall, a later waiter on one list took the job](later-waiter-takes-the-job.md)
 - [After a mended jump a gateway dated its writes ahead for good](lead-outlasts-a-jump.md)
 - [A shard died under a leader that could not reach the last machine](leader-cannot-reach-the-last-machine.md)
 - [The leader of a busy shard never handed over](leader-never-hands-over.md)
@@ -252,6 +290,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Plain MGETs took locks and failed, if anybody deleted other keys](mget-takes-locks.md)
 - [A member that missed a split gave up the upper half too early](missed-split-drops-a-half.md)
 - [Machines that missed another cell's call for help fetched none of its shards](missed-tie-loses-a-shard.md)
+- [A move out said that the server had every write, and compared nothing](move-out-compares-nothing.md)
 - [Routine moves go round in a circle where a disk holds about 15 replicas](moves-circle-on-tiny-disks.md)
 - [Rails kept stale values](mset-across-tags.md)
 - [A new gateway did not use a voter in another cell](new-gateway-ignores-the-anchor.md)
@@ -275,31 +314,37 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The second release's backup tore transactions, and exited 0](old-backup-tears.md)
 - [Old disks of a cell revived shards that had moved](old-disks-of-a-moved-shard.md)
 - [Two old disks from a time of parking revived their shards](old-disks-of-a-parked-shard.md)
+- [A cut-over took any ended feed of a retired cluster for its last](old-feed-taken-for-the-last.md)
 - [A script that published through a gateway of 0.8 closed the subscribers of new ones](old-gateways-script-closes-subscribers.md)
 - [In an upgrade, old gateways starved new ones on shared keys](old-gateways-starve-trains.md)
 - [A recovered shard never got its third voter](old-leader-blocks-a-recovery.md)
-- [A leader of release 0.8 loses the writes of a wave](old-leader-loses-writes.md)
 - [An old node that started for a moment deleted every standby](old-node-deletes-standbys.md)
 - [An old program's backup lacked tokens, and had wrong lifetimes](old-program-backs-up.md)
 - [An error on one of AWS's items hid the others](one-aws-item-hides-others.md)
+- [One bad block in a small table cost every key of the shard](one-bad-block-costs-the-shard.md)
+- [Each SETBIT put its whole bitmap in the feed](one-bit-ships-its-bitmap.md)
 - [One clock that was left ahead after a mended jump ruled for ten minutes](one-clock-left-ahead.md)
 - [One machine's clock deleted live keys](one-counter-leaps.md)
 - [A doomed cell was lost since it could not reach the other cell's planner](one-cut-planner-loses-a-cell.md)
 - [A long script that outlasted one key held up short requests of other tags](one-expiry-holds-shard.md)
 - [One clock that was fast at a start let a later jump delete live keys](one-fast-clock-voids-ceiling.md)
 - [One full machine refused growing writes on all its shards](one-full-machine.md)
+- [After a reboot, one machine's old log stood for its whole cell](one-machine-speaks-for-its-cell.md)
+- [A shard died with its only new copy, beside an idle machine of the same pool](one-pool-fetches-one-copy.md)
 - [A shard that is left with one pool keeps one copy](one-pool-keeps-one-copy.md)
 - [One pop across tags fetched the whole sorted set](one-pop-fetches-all.md)
 - [A secret that only one side refused was never named](one-sided-secret.md)
 - [A link that failed one way just after a delay cost requests](one-way-cut-after-a-delay.md)
 - [The last writes died if a shard's only new copy crashed while it caught up](only-new-copy-crashes.md)
 - [After an orderly stop, shards with a majority stayed down](orderly-stop-then-zone.md)
+- [An original and its admitted copy both stay for ever](original-outbids-for-ever.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
 - [After an outage, `PUBLISH` and `PUBSUB` miscounted subscribers](outage-counts-no-subscriber.md)
 - [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
 - [An export or a backup replaced another](output-overwritten.md)
 - [An overloaded shard was not parked](overload-not-parked.md)
 - [A write that was given up while it waited at its leader overwrote a later one](overtaken-while-waiting.md)
+- [A move in overlooked a string that a failed BITFIELD had padded](padded-string-goes-unseen.md)
 - [Celery's `get()` of a finished task hung on parked shards](parked-celery-result-hangs.md)
 - [A parked shard refused reads of a key that had once got `UNKNOWN`](parked-fenced-read.md)
 - [A parked home left other shards' keys locked](parked-home-keeps-locks.md)
@@ -308,23 +353,31 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A shard came to depend on a machine that had just died](parks-on-a-dead-machine.md)
 - [A password that worked alone was refused beside another](password-beside-another.md)
 - [A change of leaders doubled the life of a dead gateway's locks](patience-begins-again.md)
+- [Some patient commands got errors in an outage](patient-commands-got-errors.md)
 - [A worker found an id before its order](pipeline-out-of-order.md)
-- [Ordered pipelines collapsed on uneven hosts](pipelines-collapse-on-uneven-hosts.md)
+- [Ordered pipelines collapse on uneven hosts](pipelines-collapse-on-uneven-hosts.md)
+- [`spotkv plan` misread some files of costs](plan-misreads-its-file.md)
 - [One cut link to the planner ended repair](planner-link-cut.md)
 - [A read returned part of another key's value](poll-answer-overwritten.md)
+- [A pop that shared a call with an ordinary write lost its job](pop-behind-a-failed-write.md)
 - [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
+- [A stall lost the jobs of plain workers, and of Sidekiq and Celery](pops-lose-jobs-in-a-stall.md)
+- [Readers went on in another history of the feed](position-names-no-history.md)
 - [`precheck` ignored `SIGINT` and `SIGTERM`](precheck-ignores-signals.md)
 - [Probes of the disk made an emptied node's log grow](probes-grow-the-log.md)
 - [Promotions crowded a zone or a family](promotion-crowds.md)
+- [Pruning deleted the feed's last base](prune-deletes-the-last-base.md)
 - [Pruning deleted strangers' folders, and running backups](prune-deletes-what-is-not-its-own.md)
 - [`prune` kept only a backup that lacked a file](prune-keeps-a-damaged-backup.md)
 - [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
 - [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [A queued `EVALSHA` was checked again as an `EVAL`](queued-evalsha-is-checked-as-eval.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
-- [After a move out, `READONLY` said that the cluster follows another server](readonly-blames-a-follow.md)
+- [After a move out, READONLY said that the cluster follows another server](readonly-blames-a-follow.md)
+- [A patient write that had applied was answered with READONLY](readonly-for-an-applied-write.md)
 - [Reads of many small collections across tags always timed out](reads-of-many-collections.md)
 - [A second graceful reboot left a parked shard to `recover`](reboot-twice-parked.md)
+- [After a rollout, a reboot waited for the drained machines, under a healthy status](reboot-waits-for-drained-machines.md)
 - [Recover failed, or threw rows away, when its survivors had missed splits](recover-after-missed-splits.md)
 - [`recover` had shards that it did not name drop a confirmed transaction](recover-drops-a-confirmed-transaction.md)
 - [`recover` deleted the only copy of the latest writes for a bad block](recover-drops-latest-copy.md)
@@ -340,16 +393,21 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
 - [A worker's refused write landed behind the next](refused-write-lands-behind-the-next.md)
 - [A reload of the users ended a gateway with one script twice in an open MULTI](reload-in-a-multi-ends-gateway.md)
+- [A renamed key's line had no value, or an expiry that the key lacked](renamed-key-has-no-value.md)
 - [The last nodes to stop moved shards into one zone](repairs-while-a-cell-stops.md)
 - [The repeat of an order did not get its first reply](repeats-got-other-replies.md)
 - [A replaced anchor deleted the only copy that stayed](replaced-anchor-deletes-last-copy.md)
 - [A prompt replacement joined the wrong cell](replacement-in-wrong-cell.md)
 - [After a pool is replaced, a fifth copy waited two minutes for a zone](replacement-waits-for-a-zone.md)
 - [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
+- [Large replies passed a gateway's limit on memory](replies-find-the-same-room.md)
+- [A transaction gave way twice between two equally hot keys](requests-give-way-twice.md)
 - [A rescue crawled on a path whose delay came and went](rescue-crawls-through-jitter.md)
 - [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
 - [Shards died or stayed parked beside idle machines of another cell](rescues-stop-at-the-border.md)
+- [Sidekiq 8 lost a job when its resend got `UNKNOWN`](resend-of-an-unapplied-write.md)
 - [The gateway misses some resent pipelines, and refuses some new ones](resends-are-misjudged.md)
+- [Resends counted twice in a crowd, or behind an ordinary write](resends-that-were-forgotten.md)
 - [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
 - [Three fast clocks of eight expired a key early](restart-after-growth.md)
 - [A restart of a node whose disk another program filled stopped all new keys](restart-of-a-filled-node.md)
@@ -361,6 +419,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A backup that was begun or resumed after `recover` was called whole](resume-after-recover-is-whole.md)
 - [`--resume` never began again beside a dead voter](resume-beside-a-dead-voter.md)
 - [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
+- [A retired cluster served stale reads, kept its waiters, and called itself master](retired-cluster-looks-alive.md)
 - [A removed password went on working, and guesses were not slowed](revoked-password.md)
 - [Connections outlasted their rights](revoked-user-stays.md)
 - [A few thousand small changes were refused as 24 MiB written](rewrites-count-as-written.md)
@@ -379,6 +438,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script across tags is refused while one of its shards' times is ahead](script-between-shard-times.md)
 - [Scripts in the same millisecond drew the same random numbers](script-random-repeats.md)
 - [A script across cells went by the wrong cell's time](script-takes-another-cells-time.md)
+- [`TIME` fell by 1.8 s in a script on two shards](script-time-across-shards-after-a-step.md)
 - [A script on two shards got a TIME that another script had](script-time-across-shards.md)
 - [A script's `TIME` could repeat after a change of leader](script-time-repeats.md)
 - [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](script-time-while-clocks-back.md)
@@ -403,10 +463,14 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A replica that had been set aside bore a child without a vote](set-aside-parent-bears-a-blank-child.md)
 - [`recover` gave a sound shard two histories](shard-returns-beside-its-recovery.md)
 - [One shard stayed down after a rebuilt history was given up](shard-stays-down-after-two-histories.md)
+- [After a dropped backlog the shipper never caught up](shipper-holds-a-whole-backlog.md)
+- [A gateway's pause of 4 s cost workers with a timeout of 10 s their jobs](short-pause-outlasts-a-pops-timeout.md)
 - [A short stall ran BullMQ's jobs twice, and lost events of socket.io's sharded adapter](short-stall-reruns-and-drops.md)
 - [Commands of many short words took a gateway past its memory](short-words.md)
 - [Keys expire late after half of a cell is lost and the rest restart](shrunk-cell-expires-late.md)
+- [A machine that missed one order was shunned for ever](shunned-after-one-order.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
+- [Sidekiq 8 lost the jobs that failed during a stall of 10 s](sidekiq-loses-retries.md)
 - [A zero in a script had the wrong sign](sign-of-zero.md)
 - [`SIGTERM` near a notice's deadline was withdrawn with the notice](sigterm-after-a-notice.md)
 - [In an outage the silent machines were shown as empty](silent-machines-look-empty.md)
@@ -421,7 +485,9 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Cold reads or the sweep made sound machines ailing](slow-work-taken-for-a-hung-disk.md)
 - [`SLOWLOG` showed other clients' values](slowlog-shows-values.md)
 - [socket.io loses and swaps events](socket-io-loses-order.md)
+- [One `SORT` crashed nodes, or held a worker for a minute](sort-passes-its-limits.md)
 - [A machine that had been full was sent a shard again and again](spare-copy-given-up-again.md)
+- [A split shard travelled uncompressed, and was lost despite notice](split-shard-travels-uncompressed.md)
 - [One stale seed made recover roll back a healthy cluster](stale-seed-recover.md)
 - [A machine that was off during the upgrade lowered the format](stale-table-stops-transactions.md)
 - [A restore that had stalled undid later writes](stalled-restore-wakes.md)
@@ -436,6 +502,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script across tags that took one step on each of many collections was never served](step-on-each-of-many.md)
 - [`SIGUSR1` to all at once left some nodes without a stop record](stop-at-once-leaves-no-record.md)
 - [A cell that was emptied by `SIGTERM` stayed unavailable](stopped-cell-never-says-it-is-vacant.md)
+- [Without standbys, a node that stopped by SIGUSR1 was copied away and back](stopped-node-is-copied.md)
 - [A stopping gateway answered `UNKNOWN` while a leader could still take the write](stopping-gateway-unknown-early.md)
 - [One late machine of an old release stopped every upgraded node](straggler-stops-the-fleet.md)
 - [A stray key's expiry ended the follower](stray-expiry-ends-follower.md)
@@ -449,10 +516,13 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Doomed voters stopped waiting for the machine that stays](survivors-written-off.md)
 - [The sweep forgot an expiry if its time stepped back](sweep-forgets-an-expiry.md)
 - [Frequent elections kept the sweep from the end of a large tag](sweep-restarts-in-a-tag.md)
+- [The tests' S3 server spun on its own locks](test-s3-server-spins.md)
+- [Three small differences from Valkey](three-differences-from-valkey.md)
 - [Three failing seeds of `92107043`, and seven that cannot be replayed](three-failing-seeds.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
 - [A long title in a password file was a password](title-is-a-password.md)
+- [A close over TLS went unseen, and its pipeline overwrote a later write](tls-close-goes-unseen.md)
 - [A refusal used up a token](token-spent-by-a-refusal.md)
 - [An order across cells applied again at each repeat](token-takes-another-cells-time.md)
 - [`bench` and `traffic` could not use a gateway with TLS](tools-over-tls.md)
@@ -469,9 +539,12 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The nodes of one cell can give dates that stay 51 ms apart](two-leads-in-one-cell.md)
 - [Two old disks outvoted the good one after 65 s](two-old-disks.md)
 - [After two suspends in a row, a leader ended a new lifetime early](two-suspends-in-a-row.md)
+- [Passwords crossed the network in the clear, and other programs' scripts could land late](two-unsafe-defaults.md)
 - [The tests of datagrams failed by chance](udp-port-taken-in-tests.md)
 - [A restore took a failed, torn backup for whole](unconfirmed-backup-restores.md)
+- [An unconfirmed train failed the rounds before it](unconfirmed-train-failed-earlier-rounds.md)
 - [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
+- [An undo of a large key barred every later undo](undo-makes-its-own-gap.md)
 - [A cell waited for ever for children that a recovery had undone](undone-child-in-another-cell.md)
 - [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
 - [Tokens outlasted their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
@@ -487,7 +560,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`UNSUBSCRIBE` ends before the events of confirmed writes have come](unsubscribe-hides-lost-events.md)
 - [An `UNSUBSCRIBE` beside a `SUBSCRIBE` put messages out of order](unsubscribe-reorders-a-tag.md)
 - [An upgrade ended before a new cell's nodes had their turn](upgrade-forgets-a-new-cell.md)
-- [Images from before an upgrade had the true shards deleted](verdict-on-the-true-shard.md)
+- [A connection hung after TCP urgent data](urgent-data-hides-input.md)
+- [A verdict rested on a ping from before the link healed](verdict-on-an-old-ping.md)
 - [A planner's verdict on a parent took a vote from its child](verdict-takes-a-childs-vote.md)
 - [A shard kept one voter in another cell for good](voter-never-comes-home.md)
 - [A wait behind other commands was in no metric](wait-behind-commands-unmeasured.md)
@@ -495,6 +569,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
 - [A later waiter took the first one's job, and `XREAD +` skipped entries](waiters-out-of-turn.md)
 - [Commands that waited through an outage outlasted their rights](waiting-commands-outlast-their-rights.md)
+- [BullMQ's finished jobs ran twice after a stall](waiting-commands-refused-for-memory.md)
 - [One waiting worker kept a list's other waiters asleep](waiting-worker-blocks-its-line.md)
 - [A worker's waiting write overwrote a confirmed one, 20 s later](waiting-write-lands-long-after.md)
 - [Demotion and parking answered writes that no survivor had](waiting-writes-let-go.md)
@@ -507,6 +582,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A write over many keys never ended while others wrote to some of them](wide-write-starves.md)
 - [After a power loss, shards waited for good for the former nodes of one wiped machine](wiped-machine-ends-no-wait.md)
 - [Connections without a password stopped those with one](without-password.md)
+- [`CLIENT KILL` missed most gateways, and reported success](woken-planner-omits-gateways.md)
 - [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
 - [A backlog behind a worker's waiting write wedged its tag](workers-backlog-wedges-its-tag.md)
 - [A large `MULTI` on a worker's connection was tried for ever](workers-multi-never-ends.md)
@@ -514,9 +590,11 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A pause of their gateway ended Celery's and RQ's workers](workers-quit-at-a-paused-gateway.md)
 - [A stall ended workers and lost jobs](workers-quit-in-a-stall.md)
 - [A write behind a waiting `UNSUBSCRIBE` overwrote a confirmed one, 20 s later](write-behind-unsubscribe-lands-late.md)
+- [A write that stays in doubt for a minute ends a worker](write-in-doubt-ends-a-worker.md)
+- [A write that was read just before its gateway's pause landed after it](write-read-just-before-a-pause.md)
+- [Writes were refused after 0.2 s of their hold](write-refused-before-its-hold.md)
 - [Doomed voters saved writes that the last survivor never got](writers-outrun-the-survivor.md)
 - [`XREAD` with several `$` returned half of a transaction](xread-sees-half-a-transaction.md)
 - [`INCRBYFLOAT` took `0e99999999999999999999ab` for zero](zero-with-a-tail.md)
 - [After a zone's loss, prompt replacements all missed one cell](zone-replaced-in-wrong-cells.md)
 - [One notice put three voters in a zone, and the shard was called healthy](zones-across-cells.md)
-- [The tests' S3 server spun on its own locks](test-s3-server-spins.md)
