@@ -20,5 +20,7 @@ And one fence stood for all of a connection's orphans, so a queue whose shard wa
 **What is left.** A job that has used up its retries is put in `dead` by a transaction that also trims that set, and is given up as before.
 
 **Cost.** Such a write can apply up to a minute after its client has gone. Commands on its key through that gateway wait for it. Its resend gets `UNKNOWN` though the job is queued.
+A resend through another gateway queues the job twice, where the first push used to be dropped (`resend_through_another_gateway_queues_twice`, expected to fail). That was kept: Sidekiq promises to run a job at least once, and a lost job is worse.
+With the gateway itself paused for 14 s, a tester lost 5 of 5 jobs, and 4 on Valkey.
 
 **Test.** `TestAJobThatIsPutBackInAStallIsKeptOnceThoughItsClientHasLeft`, `TestOrphansLandBeforeLaterCommands`, `TestNoOtherWriteOutlivesItsClient`, `sidekiq_loses_retries_in_a_stall` and `sidekiq_loses_retries_at_a_paused_gateway`.
