@@ -162,6 +162,17 @@ With replacements that come too late for all 1,000 shards (`late_offers_slow_the
 **Cost.** Where the links are too thin for all, more shards need `recover`, as the table shows. With 1,000 shards none did at 2 or 4 Mbit/s, before or after. At 1 Mbit/s 473 did before and 361 after. Those were one run each, before the last row.
 In the simulation, between 30 and 140 kB/s, about 4% fewer shards had a leader at the deadline. Neighbouring rates differ by more than that.
 
+**It first began too readily.** A model tester had one of three refuges die 8 s into the notice of 400 shards, at 1 Mbit/s (`dead_refuge_strands_a_crowd`). Those links had time for all first copies anyway, so the wait only took time from the repairs.
+The rule now begins only if, at their pace, the first copies would need over half of the time that is left. With that, 1,400 shards still lost none in three runs. The other figures here are from before it.
+
+| Two runs each, side by side | Shards down, though each has a copy |
+|---|---|
+| Without the rule | 136, 85 |
+| The rule for every crowd | 194, 147 |
+| **Only for a slow one** | 107, 36 |
+
+So that check still fails, as it does on release 0.10.
+
 **What is left.** A first copy still costs its link about 2.5 kB. So three links of 1 Mbit/s should take some 3,000 empty shards in a notice, which was not tried.
 The simulation loses as many as before under 12 kB/s: 87 of 400 at 10 kB/s. There the leaders reach next to no shard, so this rule does not help.
 

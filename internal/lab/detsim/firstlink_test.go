@@ -60,10 +60,10 @@ func handoversWait(t *testing.T, fill func(*world)) {
 // For a small shard, a promotion or an offer costs the new machine's link about as much as the copy does.
 func TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne(t *testing.T) {
 	t.Parallel()
-	const shards = 300
+	const shards = 400
 	inFleet(t, 1, 6, 1, shards, func(w *world) {
 		holders := foundUnwatched(w)
-		w.setup.copyTime = 500 * time.Millisecond
+		w.setup.copyTime = time.Second
 		addThreeUnwatched(w)
 		w.pass(time.Second)
 		takeHolders(0)(w, holders)
@@ -79,7 +79,7 @@ func TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne(t *testing.T) {
 			}
 			return len(has), len(votes)
 		}
-		w.pass(2 * time.Second)
+		w.pass(4 * time.Second)
 		copiedFirst, promotedFirst := count()
 		offers := 0
 		for _, m := range holders {
@@ -91,7 +91,7 @@ func TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne(t *testing.T) {
 				}
 			}
 		}
-		w.pass(4 * time.Second)
+		w.pass(6 * time.Second)
 		copied, promoted := count()
 		copies := copied - copiedFirst
 		if copies < shards/4 || copied == shards {
@@ -104,7 +104,7 @@ func TestSmallShardsStopAtTheirFirstCopiesUntilAllHaveOne(t *testing.T) {
 			t.Errorf("%d offers came with %d copies", offers, copies)
 		}
 		t.Log(copies, "copies and", offers, "offers")
-		w.pass(15 * time.Second)
+		w.pass(17 * time.Second)
 		if _, promoted = count(); promoted < shards {
 			t.Errorf("only %d shards have a voter that stays in the end", promoted)
 		}
