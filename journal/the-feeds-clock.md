@@ -38,6 +38,8 @@ It also made followers load without end once clocks had been set *right*: each l
 
 **"Ten seconds of drift are harmless."** A reboot of six seconds made every later lock of six seconds vanish in the second region. The bound is now one second, and in doubt a follower chooses the longer lifetime.
 
+**"`latest` needs no date."** It took all that had been shipped. But shards are fetched at different times in a round, so 10 of 10 restores had a later write without an earlier one (`latest_is_no_moment`). It cuts again where the feed is complete.
+
 ## What it costs
 
 - One byte or a few in each change, and one small read a round.

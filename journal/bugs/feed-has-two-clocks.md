@@ -14,7 +14,7 @@
 
 **Cause.** Segments, bases and `now` had the tool's date, and changes the cluster's. No date said which lead it went by. `now` stood for `latest` in one reader, and two readers dated a transaction differently.
 
-**Fix.** Every date is the cluster's, and goes with its lead. One reader converts them. `latest` compares none. [The feed's clock](../the-feeds-clock.md) has the design, and its cost.
+**Fix.** Every date is the cluster's, and goes with its lead. One reader converts them. [The feed's clock](../the-feeds-clock.md) has the design, and its cost.
 
 **The fix bred three more,** which a model tester found: `reboot_moves_the_feeds_past`, `reboot_shortens_the_followers_lifetimes` and `restore_after_a_clock_step_drops_sessions`. They are among that page's wrong guesses.
 In a fourth, a shipper of 0.10 could not decode a change with a lead, took the shards for silent, and wrote a gap (`old_shipper_makes_a_gap_in_an_upgrade`). Its fetch has no mark, so a leader now gives it changes without leads.

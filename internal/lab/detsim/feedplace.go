@@ -100,7 +100,7 @@ func (w *world) wentBackFor(gap feed.Gap) bool {
 	case gap.Why == order.WhyNoPart: // which a new shipper names for a part that lay in an earlier gap
 		return !s.reader.knows(gap.Hashes.First) && !s.reader.knows(gap.Hashes.Last)
 	}
-	return gap.Since <= s.takenAway.Latest
+	return gap.Why == order.WhyLeap && gap.Since <= s.takenAway.Latest
 }
 
 // awaitedNow is a command with `--until now`. It began when the first so many states had been confirmed.

@@ -25,7 +25,7 @@ type Moment struct {
 	// Folder is the base's, within the place.
 	Folder Storage
 	place  Storage
-	// last is the feed's last segment when the moment was found. whole means that it has every change up to there, whatever its date.
+	// last is the feed's last segment when the moment was found. whole means that it is as far as the feed is complete.
 	last  *feed.Header
 	whole bool
 }
@@ -61,7 +61,7 @@ func FindMoment(ctx context.Context, place Storage, at time.Time, o Options) (*M
 	return nil, fmt.Errorf("no base is as old as that: the earliest time that can be restored is %s", feed.Date(earliest))
 }
 
-// LatestMoment returns the one that has a place's newest base and all later changes. It compares no dates.
+// LatestMoment returns the last one up to which a place's feed is complete. If its only good base is later than that, it has that base.
 func LatestMoment(ctx context.Context, place Storage, o Options) (*Moment, error) {
 	base, folder, err := o.newestBase(ctx, place, func(*Manifest) bool { return true })
 	if err != nil {
@@ -75,6 +75,12 @@ func LatestMoment(ctx context.Context, place Storage, o Options) (*Moment, error
 		return nil, errNoBaseYet
 	case base.Segment > last.Number:
 		return nil, fmt.Errorf("%w: %s is missing, and later ones are there", ErrDamaged, feed.Name(last.Number+1))
+	}
+	if base.finishedBy(last.Leads) > last.Through { // it may have a later write without an earlier one
+		older, itsFolder, err := o.newestBase(ctx, place, func(m *Manifest) bool { return m.finishedBy(last.Leads) <= last.Through })
+		if err == nil && older != nil && older.Segment >= last.GapIn {
+			base, folder = older, itsFolder
+		}
 	}
 	through := max(last.Through, base.Bookmark(folder, last.Leads).Through)
 	return &Moment{Time: time.UnixMilli(int64(through)), Base: base, Folder: folder, place: place, last: last, whole: true}, nil
@@ -159,12 +165,27 @@ func (m *Moment) cut(ctx context.Context, o *Options, undo *undoing) (*shardSpoo
 	if err != nil {
 		return nil, 0, err
 	}
-	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}, undo: undo, takesAll: m.whole}
+	c := &cutter{Moment: m, hashes: o.Hashes, records: records, later: map[recordKey]bool{}, undo: undo}
 	if err := c.readFeed(ctx, o); err != nil {
 		records.Close()
 		return nil, 0, err
 	}
 	return records, c.requests, nil
+}
+
+// clocksAgree is how far apart the dates of cells with right clocks may be.
+const clocksAgree = 100 * time.Millisecond
+
+// hasDateOf reports whether a change was made by the moment. The latest one goes by a cell's own clock if that is ahead of the others.
+func (m *Moment) hasDateOf(c change.Change) bool {
+	if c.Date <= m.date() {
+		return true
+	}
+	if !m.whole || len(m.last.Cells) == 0 {
+		return false
+	}
+	own := m.last.Cells[m.Base.Cluster.FoundedIn(c.Shard)]
+	return own.Latest.Sub(m.last.Cut().Earliest()) > clocksAgree && c.Date <= own.Through
 }
 
 // shardExport gives the entries of one of a base's shards.
@@ -230,8 +251,6 @@ type cutter struct {
 	// undo may be nil. For its sake the cutter reads on, and past means that the rest of the feed is after the moment.
 	undo *undoing
 	past bool
-	// takesAll means that it compares no dates.
-	takesAll bool
 }
 
 type recordKey struct {
@@ -271,7 +290,6 @@ func (c *cutter) takeSegment(stretch *Stretch) error {
 		if gap.Since < c.date() {
 			return fmt.Errorf("%v.\nName %s or an earlier time, or one after the next base", gap, feed.Date(gap.Since))
 		}
-		c.takesAll = false // the feed is complete only up to the moment's date
 	}
 	if c.undo != nil {
 		if err := c.undo.checkGaps(stretch.Gaps); err != nil {
@@ -291,7 +309,7 @@ func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	later := c.past || (!c.takesAll && (step.Date() > c.date() || c.followsLater(records)))
+	later := c.past || ((!c.whole || !inBase) && (!slices.ContainsFunc(step, c.hasDateOf) || c.followsLater(records)))
 	switch {
 	case later && inBase:
 		return errors.New("the base has part of a transaction that is dated after that time, as the clocks differed. Name a later time")

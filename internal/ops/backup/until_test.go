@@ -110,7 +110,7 @@ func TestAMomentHasTheRequestsUpToIt(t *testing.T) {
 		9: "no base is as old as that", 100: "[a=0 b=0]", 110: "[a=1 b=0]", 139: "[a=1 b=0 c=1]", 159: "[a=1 c=1]",
 		160: "[a=2 c=2]", 201: "the feed reaches only",
 	})
-	if got := h.at(time.Time{}, testOptions); got != "[a=2 c=2 d=1]" {
+	if got := h.at(time.Time{}, testOptions); got != "[a=2 c=2]" {
 		t.Errorf("the latest moment gives %q", got)
 	}
 	must(t, os.Remove(filepath.Join(string(h.place), feed.Name(2))))
@@ -175,8 +175,9 @@ func TestOpenBugAMomentHasALaterWriteWithoutAnEarlierOneIfTheLeadersClocksDiffer
 	h := newHistory(t)
 	h.ship(200, nil, feed.Step{h.set(150, "a=1")}, feed.Step{h.set(149, "b=1")})
 	if got := h.at(h.time(149), testOptions); got != "[a=0 b=1]" {
-		t.Errorf("the moment has %s: if the bug is fixed, require that", got)
+		t.Fatalf("the moment has %s: if the bug is fixed, require that", got)
 	}
+	t.Skip("expected to fail: the moment has b without a")
 }
 
 func TestABaseHasNoChangeThatOnlyRepeatsOneOfItsIndexes(t *testing.T) {

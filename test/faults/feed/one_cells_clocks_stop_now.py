@@ -21,8 +21,9 @@ def story():
     time.sleep(15)
     save(client, {key: b"spoilt" for key in orders})
     results = {"changes --until now": feed.changes("--since", "start", "--until", "now", seconds=25),
-               "restore --until now": east.spotkv("restore", "--from", feed.place, "--until", "now", "--verify-only"),
-               "restore --undo": feed.restore(east, "--until", noted, "--match", "order:*", "--undo")}
+               "restore --until now": feed.restore(east, "--until", "now", "--existing", "overwrite")}
+    expect(b"paid" not in client.insist("MGET", *orders), "`restore --until now` lacks acknowledged writes")
+    results["restore --undo"] = feed.restore(east, "--until", noted, "--match", "order:*", "--undo")
     spoilt = client.insist("MGET", *orders).count(b"spoilt")
     words = "export", "--seed", east.seeds, "--follow", f"redis://127.0.0.1:{server.port}"
     east.start("export", *words)

@@ -360,7 +360,7 @@ func TestDroppedChangesAreAGapAndHoldNothingUp(t *testing.T) {
 		m.advance(txn)
 		s.changes, s.trimmed = nil, s.last()
 		m.drain()
-		if len(m.gaps) == 0 || m.gaps[0].Hashes != m.spec.Hashes(s.id, 0) || m.gaps[0].Why != whyLeap {
+		if len(m.gaps) == 0 || m.gaps[0].Hashes != m.spec.Hashes(s.id, 0) || m.gaps[0].Why != WhyLeap {
 			t.Fatalf("silent: the gaps are %v", m.gaps)
 		}
 		if m.seenVersion[0]+m.seenVersion[accounts-1] != 1 || m.through != m.now {

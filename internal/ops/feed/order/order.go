@@ -48,7 +48,7 @@ var (
 // The reasons for gaps.
 const (
 	WhyBegun   = "the feed begins here"
-	whyLeap    = "a shard was recovered, or had dropped changes that were not shipped in time, or its feed was off"
+	WhyLeap    = "a shard was recovered, or had dropped changes that were not shipped in time, or its feed was off"
 	WhyRewound = "a shard has gone back to an earlier state, as when it starts from snapshots"
 	WhyNoPart  = "a shard lacks its part of a transaction"
 	WhySilent  = "a shard did not answer, and others have their parts of its transactions"
@@ -320,7 +320,7 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now time.Duration) {
 		s.nameGap(sh, WhyRewound, now)
 		sh.ahead, sh.cut, sh.shipped = nil, 0, 0
 	case p.From != sh.fetched && (sh.fetched != 0 || !p.Newborn):
-		s.nameGap(sh, whyLeap, now)
+		s.nameGap(sh, WhyLeap, now)
 	}
 	sh.fetched = p.From + uint64(len(p.Changes))
 	items := make([]item, len(p.Changes))
