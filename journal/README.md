@@ -224,6 +224,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Random streams of the simulation](random-streams.md)
 - [The fault checks after the losses of 0.9 were closed](fault-checks-after-the-losses.md)
 - [Trying the feed, regions, compression and marks from outside](trying-the-new-parts.md)
+- [What the fixes of 0.10's worst bugs cost, and what was run on them](after-the-worst-bugs-of-0.10.md)
 
 ## Figures of earlier releases
 
