@@ -24,6 +24,11 @@ Release 0.10 failed 6 of 12 runs, and `324a94b0` 4 of 12, each of those by 1 to 
 
 From seed 770001 on, 1,600 plain seeds passed, and 400 each with `-feed`, `-deep` and `-upgrade`.
 
+## The older fault checks
+
+Beside CI's own, 387 of the checks that 0.10 had were played once, the last 187 on `8c3fe583`. 385 held, and one needs PHP.
+`upgrade_by_replacement_stops_writes` failed, with a call of 4.5 s. In all it failed 3 of 12 runs, and 3 of 11 on release 0.10, with several runs side by side. So it is not new. Its cause was not traced, and it is now an open bug.
+
 ## What the fixes bred
 
 A new tester read each group of fixes and tried it on real processes, in two rounds. Each round found bugs that 0.10 did not have, several of them losses. Nearly all were where a new rule met an ordinary event that its author had not pictured:
