@@ -16,8 +16,27 @@ The drop alone would have passed the script, and not the true case: an entry del
 
 **Cost.** A small cluster outlasts a shorter outage of its shipper: 1.25 GB a node with no stated link, where it was 4 GiB.
 
-**What is left.** A node with many keys may keep a quarter as much in changes, and its rescue takes that much longer. A parked shard drops nothing.
-Small shards escape both the drop and the snapshot's rule, which have floors of 1 and 4 MiB. A model tester lost 3 to 6 of 32 shards that way, with 38 MB of keys, 18 MB of recent changes and one link of 16 Mbit/s.
-That happened with the shipper running too, and in 0.10. It is open: `feed_costs_a_thin_rescue`.
-
 **Test.** `TestOnlyALateBacklogIsGivenUpInAWave`, `TestASnapshotLeavesOutASpanOfDeletedRowsThatFillsItsTables`.
+
+## Small shards escaped both rules
+
+**Found by** another model tester (`feed_costs_a_thin_rescue`), also in 0.10. With 38 MB of keys, 18 MB of recent changes and one link of 16 Mbit/s, 3 to 6 of 32 shards were lost, whether or not the shipper ran.
+
+**Cause.** The drop and the snapshot's rule had floors of 1 and 4 MiB a shard, and both needed the changes to outweigh the keys. What costs a rescue is the sum over all shards, against the time that is left.
+
+**Fix.**
+
+- A snapshot measures the deleted changes by its tables' indexes, and leaves them out once they are a sixteenth of it. That covers a shipper that runs, and makes no gap.
+- A leader drops late changes of over a sixteenth of its keys while the shard has no safe copy, and the node's shards that have none would need over half of the time left. That goes by the stated links, and after a quarter of the time by the pace too.
+- It decides that before it adds a member, and not only in each upkeep. So the drop is in the log ahead of the first snapshot.
+
+| Other way | Why not |
+|---|---|
+| Drop whenever a shard has no safe copy | A small cluster that is replaced at once would get a gap, though its rescue takes a second |
+| Send the keys first, and the changes later or never | The best for the feed. But replicas would then differ in their rows, which the fetch, the trim, the split and the mend would all have to know. That is a new format |
+
+**Cost.** More gaps: the rule allows a factor of two, so it also drops changes that would just have fitted. Such a snapshot is sent row by row.
+
+**What is left.** Changes may still add a sixteenth twice over, and the last 8 seconds of a shipper that has just died. On links that are slower than stated, a quarter of the notice passes before the drop. A snapshot that is under way is not begun again.
+
+**Test.** `TestLateChangesAreGivenUpOnlyIfTheyMayCostARescue` loses 2 of 16 shards without the drop. `TestASmallSnapshotLeavesOutDeletedRowsUnlessTheyAreNegligible`, `TestThePaceOfFirstCopiesCountsOnLinksThatAreNotStated`.

@@ -101,7 +101,7 @@ func TestFeedClockAndHistoryMutants(t *testing.T) {
 		"a change has no lead": {catcher{"lab/detsim", "^TestAStepOfAllClocksChangesNoLifetime", "expires at"},
 			edit{"core/replica/serve/feed.go", "Lead: g.lead, ", ""}},
 		"a late backlog stays in a wave": {by("lab/detsim", "TestOnlyALateBacklog"),
-			edit{"core/replica/feedspace.go", "l != nil && late &&", "l != nil && late && false &&"}},
+			edit{"core/replica/feedspace.go", "r.leader == nil || !late ||", "r.leader == nil || !late || true ||"}},
 		"parts in a gap are awaited": {by("ops/feed/order", "TestPartsThatWereDropped"),
 			edit{"ops/feed/order/order.go", "\ts.dropPartsInGaps(sh)\n", ""}},
 		"a writer does not look at its place": {by("ops/feed", "TestNoSegmentCountsAsStored"),

@@ -34,3 +34,6 @@ func (p Packing) Saved(rowBytes int64) int64 {
 	}
 	return int64(float64(p.SavedBytes) * float64(max(rowBytes, 0)) / float64(p.RowBytes))
 }
+
+// NegligibleShare is the part of a snapshot, one in so many, that is not worth any cost to leave out.
+const NegligibleShare = 16

@@ -3,6 +3,9 @@ package replica
 import (
 	"cmp"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/disk"
+	"github.com/spotkv/spotkv/internal/core/replica/serve"
 )
 
 const (
@@ -53,11 +56,17 @@ func (h *Host) boundBacklog(t *feedTally) {
 	}
 }
 
-// tendBacklog gives up the changes of a shard that a wave may take whole, if they are late and outweigh its keys.
-// Its copies must find room, and arrive in time. A gap in the feed costs less than the shard.
+// tendBacklog gives up the late changes of a shard that a wave may take whole, if they may keep its copies from
+// finding room, or from arriving in time. A gap in the feed costs less than the shard.
 func (r *Replica) tendBacklog() {
 	late := r.serving.ShipperIsLate()
-	if l := r.leader; l != nil && late && r.rescue.Imperilled() && !r.host.rescues.ShuttingDown() {
-		l.serving.DropLargeBacklog()
+	if r.leader == nil || !late || !r.rescue.Imperilled() || r.host.rescues.ShuttingDown() {
+		return
+	}
+	changes, keys := r.state.Ledger.FeedBytes(), r.state.Ledger.KeyBytes()
+	takesRoom := changes > max(keys, serve.SmallBacklogBytes)
+	takesTime := changes > keys/disk.NegligibleShare && r.rescue.ShortOfTime()
+	if takesRoom || takesTime {
+		r.leader.serving.DropBacklog("they would hold up the shard's rescue")
 	}
 }

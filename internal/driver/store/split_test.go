@@ -214,3 +214,44 @@ func TestASnapshotLeavesOutASpanOfDeletedRowsThatFillsItsTables(t *testing.T) {
 		t.Errorf("it sends %d bytes, and the row that is left has %d", sent, len(value))
 	}
 }
+
+func TestASmallSnapshotLeavesOutDeletedRowsUnlessTheyAreNegligible(t *testing.T) {
+	const count, size = 100, 10_000
+	f := newFiller(t, roomy{vfs.NewMem()}, Options{})
+	f.write(1, between(0, count), size)
+	var keys [][]byte
+	for n := range count {
+		keys = append(keys, rowKey(0, n))
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	for deleted, wanted := range map[int]int{2: count, 30: count - 30} {
+		unstored := rows.NewLayer()
+		for _, key := range keys[:deleted] {
+			unstored.Set(rows.Change{Key: key})
+		}
+		older := rows.NewLayer()
+		older.Set(rows.Change{Key: keys[1], Value: noise(size / 4)})
+		older.Set(rows.Change{Key: keys[count-1], Value: []byte("new")})
+
+		var stream bytes.Buffer
+		out := NewOutgoing(f.Snapshot(testMap.Span(0)), nil, 0, []*rows.Layer{unstored, older}).Without(rows.Span{Lo: keys[0], Hi: keys[deleted]})
+		must(t, errors.Join(out.Send(&stream, table.Newest), out.Close()))
+		if sent := stream.Len(); sent > wanted*size+size || sent < (wanted-1)*size {
+			t.Errorf("with %d rows deleted it sends %d bytes, and not those of %d rows", deleted, sent, wanted)
+		}
+		staged := f.Stage()
+		must2(staged.Receive(&stream))
+		for i, key := range keys {
+			want := f.want[string(key)]
+			if i < deleted {
+				want = ""
+			} else if i == count-1 {
+				want = "new"
+			}
+			if got := must2(staged.content.Tables.Get(key)); string(got) != want {
+				t.Errorf("with %d rows deleted, row %d has %d bytes, and not %d", deleted, i, len(got), len(want))
+			}
+		}
+		staged.Discard()
+	}
+}

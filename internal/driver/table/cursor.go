@@ -104,8 +104,13 @@ func (c *cursor) partFor(key []byte) int {
 
 // enterBlock loads the only block of the current part that may hold a key.
 func (c *cursor) enterBlock(key []byte) bool {
-	c.block = sort.Search(c.index.blocks()-1, func(i int) bool { return c.startsAbove(c.index.from(i+1), c.part, i+1, key) })
+	c.block = c.blockFor(key)
 	return c.err == nil && c.loadBlock()
+}
+
+// blockFor returns the only block of the current part that may hold a key, unless it sets err.
+func (c *cursor) blockFor(key []byte) int {
+	return sort.Search(c.index.blocks()-1, func(i int) bool { return c.startsAbove(c.index.from(i+1), c.part, i+1, key) })
 }
 
 // startsAbove reports whether a key belongs before the block with some bound. If the bound

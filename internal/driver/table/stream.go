@@ -2,6 +2,7 @@ package table
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -41,15 +42,22 @@ func (s *Snapshot) body(lacks []rows.Span, pulse func() error) (asTheyAre Stack,
 		toMake = append(toMake, func(visit func(key, value []byte) error) (error, error) { return s.Tables.Within(sound, visit) })
 	}
 	for _, layer := range slices.Backward(s.Newer) {
-		toMake = append(toMake, layerRows(layer))
+		toMake = append(toMake, layerRows(layer, s.Only))
 	}
 	return asTheyAre, toMake
 }
 
-func layerRows(layer *rows.Layer) rowSource {
+// layerRows leaves out the rows beyond some spans, unless there are none.
+func layerRows(layer *rows.Layer, only []rows.Span) rowSource {
 	return func(visit func(key, value []byte) error) (visitErr, readErr error) {
+		left := only
 		layer.All(func(c rows.Change) bool {
-			visitErr = visit(c.Key, c.Value)
+			for len(left) > 0 && bytes.Compare(left[0].Hi, c.Key) <= 0 {
+				left = left[1:]
+			}
+			if len(only) == 0 || (len(left) > 0 && left[0].Contains(c.Key)) {
+				visitErr = visit(c.Key, c.Value)
+			}
 			return visitErr == nil
 		})
 		return visitErr, nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 )
 
@@ -24,9 +25,11 @@ func TestTheFeedRebuildsEveryShard(t *testing.T) {
 }
 
 // withFeed tells a story of a quiet cell whose shipper has no faults of its own.
-func withFeed(t *testing.T, story func(*stage)) {
+func withFeed(t *testing.T, story func(*stage)) { withFeedOf(t, 4, story) }
+
+func withFeedOf(t *testing.T, shards int, story func(*stage)) {
 	t.Parallel()
-	inFleet(t, 1, 6, 1, 4, func(w *world) {
+	inFleet(t, 1, 6, 1, shards, func(w *world) {
 		w.setup.onDemand, w.setup.profile, w.setup.copyTime, w.promisesOnly, w.feeds = 0, scripted, 100*time.Millisecond, true, true
 		w.foundAndSettle()
 		w.startFeed()
@@ -116,6 +119,32 @@ func TestOnlyALateBacklogIsGivenUpInAWave(t *testing.T) {
 				s.pass(10 * time.Second)
 				if dropped := s.reached[backlogDropped] > 0; dropped != late {
 					fail("a wave has cost the feed its changes, or the changes a rescue its time", "dropped: %t", dropped)
+				}
+			})
+		})
+	}
+}
+
+// Each shard has as many bytes of changes as of keys. The refuge's link carries the keys alone in some part of the notice.
+func TestLateChangesAreGivenUpOnlyIfTheyMayCostARescue(t *testing.T) {
+	const shards = 16
+	for _, keysTake := range []time.Duration{2 * time.Second, 17 * time.Second} {
+		t.Run(fmt.Sprint(keysTake), func(t *testing.T) {
+			withFeedOf(t, shards, func(s *stage) {
+				s.shipper.stopped = true
+				s.loadBallast()
+				s.pass(15 * time.Second)
+				old, refuge := s.running(), spotMachine(6)
+				refuge.LinkRate = scheduler.LinkRateFor(shards * shardBytes / keysTake.Seconds())
+				s.takeWithNotice(30*time.Second, old...)
+				s.addMachine(refuge)
+				survivor := s.machines[len(s.machines)-1]
+				s.pass(31 * time.Second)
+				if copies := len(survivor.image.States); copies < shards {
+					fail("changes have cost a rescue its time", "%d of %d shards have a copy", copies, shards)
+				}
+				if dropped := s.reached[backlogDropped] > 0; dropped && keysTake < 5*time.Second {
+					fail("a wave has cost the feed its changes", "though the link had room for them")
 				}
 			})
 		})

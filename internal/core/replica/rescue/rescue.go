@@ -11,6 +11,7 @@
 //	carrier.go       doing that under a leader that cannot move its shard
 //	busy.go          sparing machines that refuse such offers for now
 //	backlog.go       seeing that leaders will not move all of a node's shards in time
+//	firstcopies.go   seeing that the links will not carry all of them in time
 //	crowd.go         giving thin links to the first copies of many small shards, before the rest of their moves
 //	spare.go         a second copy of a shard that is parked on one machine, which sparefeed.go keeps current
 //	timeouts.go      every duration, with its reason
@@ -101,11 +102,12 @@ type Node struct {
 	// time is the cell's running time, in which deadlines are given.
 	time cluster.Millis
 
-	parkings parkingQueue
-	lastCall lastCall
-	busy     busyList
-	backlog  backlog
-	crowd    crowd
+	parkings    parkingQueue
+	lastCall    lastCall
+	busy        busyList
+	backlog     backlog
+	crowd       crowd
+	firstCopies firstCopies
 }
 
 // NewNode returns a node with no rescues. LogMemory is the bytes of log that it keeps in memory.

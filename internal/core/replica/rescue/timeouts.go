@@ -27,6 +27,9 @@ const (
 
 	// stalledAfter is how long no shard may have got its first copy, before the others cease to wait for those.
 	stalledAfter = 2 * time.Second
+	// firstCopiesGap is the least time between two counts of the bytes that await a first copy, each of which visits every replica.
+	// Counts that are over firstCopiesStale apart show no pace, since a shard that needs them asks in each upkeep.
+	firstCopiesGap, firstCopiesStale = serve.LazyInterval, 3 * serve.SlowInterval
 	// copyGap is how long each further salvaged copy waits, so that every shard's first has found its room before.
 	copyGap = time.Second
 	// voterOrderGap is about the time between two of a node's orders to voters.

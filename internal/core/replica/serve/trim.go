@@ -15,8 +15,8 @@ const (
 	trimRows = 4096
 	// idleTrimBytes of shipped changes are worth an entry of their own.
 	idleTrimBytes = 16 << 10
-	// fullBacklogBytes is the most that a shard keeps while a member is short of space.
-	fullBacklogBytes = 1 << 20
+	// SmallBacklogBytes is the most that a shard keeps while space may be short.
+	SmallBacklogBytes = 1 << 20
 	// lateAfter is several rounds of a shipper, and more than a spare takes to stand in.
 	lateAfter = 8 * time.Second
 )
@@ -70,13 +70,6 @@ func (s *Shard) ShipperIsLate() bool {
 	return s.front.now-s.shipping.since >= lateAfter
 }
 
-// DropLargeBacklog gives up the shard's changes if they are most of its bytes.
-func (l *Leader) DropLargeBacklog() {
-	if ledger := l.shard.ledger; ledger.FeedBytes() > max(ledger.KeyBytes(), fullBacklogBytes) {
-		l.DropBacklog("they would hold up the shard's rescue")
-	}
-}
-
 // TrimmedRows returns the span of the changes that have been deleted, which is empty if there are none. Tables may still have their bytes.
 func (s *Shard) TrimmedRows() rows.Span {
 	f := s.ledger.Feed
@@ -88,7 +81,7 @@ func (s *Shard) TrimmedRows() rows.Span {
 
 // TidyFeed is a shard's upkeep of its changes.
 func (l *Leader) TidyFeed() {
-	if l.shard.ledger.FeedBytes() > fullBacklogBytes && l.office.Full() {
+	if l.shard.ledger.FeedBytes() > SmallBacklogBytes && l.office.Full() {
 		l.DropBacklog("a member is short of space")
 	}
 	l.TrimFeed()
