@@ -47,7 +47,7 @@ So one at a time may overdraw instead. To hold each script's source once was not
 | [An empty list filled its machines](bugs/empty-queue-fills-its-machines.md) | That a token is small. A pop's holds the job | Tokens go after 18 s, and large replies at once |
 | [A shard that was down failed a shared connection's other shards](bugs/write-refused-before-its-hold.md) | That failing early served nobody | It begins after 10 s |
 | [A pop behind a failed write](bugs/pop-behind-a-failed-write.md) | That a patient command and an ordinary one seldom share a tag | It asks about its token |
-| Celery sends a task to a named queue twice, 4 of 200 | None: that push is an ordinary write, and Celery repeats it after `UNKNOWN` | Open. `celery_runs_tasks_twice_in_a_stall` shows it |
+| Celery sends a task to a named queue twice, 4 of 200 | None: that push is an ordinary write, and Celery repeats it after `UNKNOWN` | [Its envelope makes it patient](bugs/celery-runs-tasks-twice.md) |
 
 ## What it costs
 

@@ -24,3 +24,5 @@ A resend through another gateway queues the job twice, where the first push used
 With the gateway itself paused for 14 s, a tester lost 5 of 5 jobs, and 4 on Valkey.
 
 **Test.** `TestAJobThatIsPutBackInAStallIsKeptOnceThoughItsClientHasLeft`, `TestOrphansLandBeforeLaterCommands`, `TestNoOtherWriteOutlivesItsClient`, `sidekiq_loses_retries_in_a_stall` and `sidekiq_loses_retries_at_a_paused_gateway`.
+
+**Later.** Such a write now [yields to later writes of its job](orphan-replaces-a-later-write.md), through any gateway.

@@ -117,7 +117,7 @@ func (m *image) compute(x *Request, write bool, replyLimit int, commands []byte,
 	if x.sharing != nil {
 		return ErrMalformed
 	}
-	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: x.Format, Clock: x.Clock, Lane: x.Lane}
+	on := &eval.Call{Span: cluster.AllHashes.Span(), Writable: write, Format: max(x.Format, m.format), Clock: x.Clock, Lane: x.Lane}
 	on.Notify, on.Feeding, on.Shut = uint16(m.settings), m.settings&imageFeeding != 0 || x.Feeding, m.settings&imageShut != 0
 	earliest := m.setTimes()
 	on.Now, on.Lead = m.now, m.lead

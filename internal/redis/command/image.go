@@ -99,6 +99,8 @@ type image struct {
 	echoes   bool
 	// settings joins those of all its shards.
 	settings uint64
+	// format is the highest that one of them has named, or zero.
+	format cluster.Format
 	// size is that of its encoding.
 	size int
 	// added has the bytes that each change has added, since each shard counts its own.
@@ -170,9 +172,11 @@ func decodeImage(b []byte, spread cluster.Millis) (*image, error) {
 		case imageFormat:
 			format := codec.NewReader(r.Bytes())
 			r.Bytes()
-			if format.Uint() > uint64(cluster.BuildFormats.Newest) {
+			number := format.Uint()
+			if number > uint64(cluster.BuildFormats.Newest) {
 				r.Fail()
 			}
+			m.format = max(m.format, cluster.Format(number))
 		case imageFound:
 			found = true
 		case imageSpan:

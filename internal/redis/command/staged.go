@@ -59,7 +59,7 @@ func isHead(row []byte) bool {
 // isBeyondClients reports whether a change is to a row that no client's command writes: those of follows, restores, counts and stored scripts.
 func isBeyondClients(c rows.Change) bool {
 	h := keyspace.ParseHead(c.Key)
-	return h.Class == keyspace.SharedRows || (h.Class == keyspace.StagedRows && (len(h.Name) == 0 || !slices.Contains([]byte{keyspace.OfAlarm, keyspace.OfEdits, keyspace.OfEvent, keyspace.OfExchange, keyspace.OfToken}, h.Name[0])))
+	return h.Class == keyspace.SharedRows || (h.Class == keyspace.StagedRows && (len(h.Name) == 0 || !slices.Contains([]byte{keyspace.OfAlarm, keyspace.OfEdits, keyspace.OfEvent, keyspace.OfExchange, keyspace.OfToken, keyspace.OfTrace}, h.Name[0])))
 }
 
 func (s *staged) encode() ([]byte, error) {
@@ -189,6 +189,8 @@ func applyChanges(x *Request, args Args) error {
 			x.Tx.Delete(c.Key)
 		case isStagedEdits(c):
 			edits = append(edits, c.Value...)
+		case isStagedTrace(c):
+			leaveTrace(x, keyspace.ParseHead(c.Key))
 		case !(events{x}).unstage(c):
 			x.Tx.Put(c.Key, c.Value)
 		}

@@ -17,13 +17,22 @@ func flushStep(x *Request, args Args) error {
 	if len(args) == 2 && x.StoredKeys()[x.DB].Keys == 0 {
 		return x.Bulk(nil)
 	}
+	var traces flushTraces
 	next, err := x.RemoveSome(args[1], func(h *keyspace.Head) bool {
 		all := len(args) > 2
-		return (h.Class == keyspace.KeyRows && h.DB == x.DB) || (all && h.Lockable() && !h.InExchange())
+		chosen := (h.Class == keyspace.KeyRows && h.DB == x.DB) || (all && h.Lockable() && !h.InExchange())
+		if chosen {
+			traces.note(x, h)
+		}
+		return chosen
 	})
 	if err != nil {
 		return err
-	} else if next == nil {
+	}
+	for _, trace := range traces {
+		leaveTrace(x, trace)
+	}
+	if next == nil {
 		x.TidyCounts()
 	}
 	return x.Bulk(next)

@@ -120,3 +120,96 @@ func TestAPauseOfTheGatewayDoesNotLengthenAnOrphansLife(t *testing.T) {
 		})
 	}
 }
+
+// anotherGateway returns a connection to a second gateway of the same shards.
+func (w *world) anotherGateway() *socket {
+	first := w.shared
+	defer func() { w.shared = first }()
+	options := first.Options
+	options.Session++
+	w.shared = New(w, options)
+	return w.dial()
+}
+
+func TestAnOrphanYieldsToLaterWritesOfItsJobThroughAnotherGateway(t *testing.T) {
+	const scheduled, queued = "zrange schedule 0 -1 withscores", "lrange queue:a 0 -1"
+	for _, c := range []struct{ orphan, later, read, want string }{
+		{"zadd schedule 1 job", "zadd schedule 2 job", scheduled, "*[$job $2 $old $9]"},
+		{"zadd schedule 1 old", "zadd schedule 9 old", scheduled, "*[$old $9]"},
+		{"zadd schedule 1 old", "zincrby schedule 1 old", scheduled, "*[$old $10]"},
+		{"zadd schedule 1 job", "zrem schedule job", scheduled, "*[$old $9]"},
+		{"zadd schedule 1 old", "zpopmin schedule", scheduled, "*[]"},
+		{"zadd schedule 1 job", "del schedule", scheduled, "*[]"},
+		{"zadd schedule 1 job", "del a b c schedule", scheduled, "*[]"},
+		{"zadd schedule 1 job", "rename schedule elsewhere", scheduled, "*[]"},
+		{"zadd schedule 1 old", "multi;zrem schedule old;set a 1;set b 1;set c 1;exec", scheduled, "*[]"},
+		{"zadd schedule 1 job", "flushdb", scheduled, "*[]"},
+		{"rpush queue:a job", "rpush queue:a job", queued, "*[$old $job]"},
+		{"rpush queue:a job", "rpush queue:a job;lpop queue:a 2", queued, "*[]"},
+		{"rpush queue:a job", "lrem queue:a 0 job", queued, "*[$old]"},
+		{"sadd queues a", "srem queues a", "smembers queues", "*[]"},
+		// Other jobs cost it nothing.
+		{"zadd schedule 1 job", "zadd schedule 2 next;zrem schedule old", scheduled, "*[$job $1 $next $2]"},
+		{"zadd schedule 1 job", "multi;zrem schedule old;set a 1;set b 1;set c 1;exec", scheduled, "*[$job $1]"},
+		{"rpush queue:a job", "rpush queue:a next;lpop queue:a", queued, "*[$next $job]"},
+		{"lpush queue:a old", "rpop queue:a", queued, "*[$old]"},
+		{"sadd queues a", "sadd queues b;srem queues b", "smembers queues", "*[$a]"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{AllowFlush: true})
+			w.dial().ask("zadd schedule 9 old", "rpush queue:a old")
+			lift := w.shared.fences.holdWrites(cluster.Hash([]byte(strings.Fields(c.orphan)[1])))
+			w.run(writeHold + time.Second)
+			s := w.dial()
+			s.send(c.orphan)
+			w.run(3 * time.Second)
+			s.close()
+			other := w.anotherGateway()
+			other.ask(strings.Split(c.later, ";")...)
+			w.run(30 * time.Second)
+			lift()
+			w.run(5 * time.Second)
+			if got := other.ask(c.read); got != c.want {
+				t.Errorf("%q, and later %q, have left %s", c.orphan, c.later, got)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAPushThatIsResentThroughAnotherGatewayInAStallIsQueuedOnce(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed, Options{})
+			w.stall(4500 * ms)
+			lift := w.shared.fences.holdWrites(cluster.Hash([]byte("queue:a"))) // so that no attempt of its own lands
+			s := w.dial()
+			s.send("lpush queue:a job")
+			w.run(3 * time.Second)
+			s.close()
+			lift()
+			other := w.anotherGateway()
+			other.ask("lpush queue:a job")
+			w.run(5 * time.Second)
+			if jobs := other.ask("llen queue:a"); jobs != "1" {
+				t.Errorf("seed %d: the job is queued %s times", seed, jobs)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestNoWriteOutlivesItsClientWhileWritesLeaveNoTraces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.setFormat(cluster.Format8)
+		w.refusals = 1
+		w.leaveTwice([]string{"zadd schedule 1 job"})
+		w.refusals = 0
+		w.run(10 * time.Second)
+		if w.dial().ask("dbsize") != "0" {
+			t.Error("it has landed")
+		}
+		w.finish()
+	})
+}

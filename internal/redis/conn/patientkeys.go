@@ -1,13 +1,14 @@
 package conn
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
-// JobKeys stands for jobPatterns, among Options.PatientKeys.
+// JobKeys stands for jobPatterns, and for any list to which a Celery task is pushed, among Options.PatientKeys.
 const JobKeys = "@jobs"
 
 // sidekiqProcess matches the name that a Sidekiq process gives itself: its host, its process id, and twelve hexadecimal digits.
@@ -33,12 +34,25 @@ var jobPatterns = slices.Concat(
 	},
 )
 
+// pushesTask reports whether a command queues a Celery task. Its user names the queue, so only the message's envelope shows that.
+func pushesTask(spec *command.Spec, args command.Args) bool {
+	const envelopeEndBytes = 256
+	if spec.Name != "lpush" && spec.Name != "rpush" {
+		return false
+	}
+	message := args[2]
+	end := message[max(len(message)-envelopeEndBytes, 0):]
+	return bytes.HasPrefix(message, []byte(`{"body": `)) && bytes.Contains(end, []byte(`"delivery_tag": "`))
+}
+
 // patterns are globs for keys and channels. Every key of every command is tried on them, so they are indexed.
 type patterns struct {
 	all command.Args
 	// byFirst has the globs that start with a plain byte, by that byte. wild has the others.
 	byFirst [256]command.Args
 	wild    []wildGlob
+	// tasks means that the setting has JobKeys.
+	tasks bool
 }
 
 // wildGlob is a glob that starts with a wildcard. Its command.GlobTail rules most keys out at once.
@@ -55,7 +69,7 @@ func newPatterns(setting []string) *patterns {
 	if at >= 0 {
 		setting = slices.Concat(setting[:at], jobPatterns, setting[at+1:])
 	}
-	ps := &patterns{all: command.Words(setting...)}
+	ps := &patterns{all: command.Words(setting...), tasks: at >= 0}
 	for _, glob := range ps.all {
 		if len(glob) > 0 && strings.IndexByte(globSyntax, glob[0]) < 0 {
 			ps.byFirst[glob[0]] = append(ps.byFirst[glob[0]], glob)
@@ -99,5 +113,5 @@ func (ps *patterns) match(spec *command.Spec, args command.Args) bool {
 			return true
 		}
 	}
-	return false
+	return ps.tasks && pushesTask(spec, args)
 }

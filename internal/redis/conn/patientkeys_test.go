@@ -61,6 +61,25 @@ func TestOnlyItsKindOrASettingMakesAWriteWait(t *testing.T) {
 	}
 }
 
+func TestAPushOfACeleryTaskIsPatientOnAnyQueue(t *testing.T) {
+	const task = `{"body": "W10=", "content-type": "application/json", "headers": {}, "properties": {"priority": 0, "delivery_tag": "5d41402a"}}`
+	for _, c := range []struct {
+		setting, name, message string
+		patient                bool
+	}{
+		{JobKeys, "lpush", task, true},
+		{JobKeys, "rpush", task, true},
+		{JobKeys, "lpush", `{"body": "a letter"}`, false},
+		{JobKeys, "set", task, false},
+		{"rq:*", "lpush", task, false},
+	} {
+		args := command.Words(c.name, "emails", c.message)
+		if newPatterns([]string{c.setting}).match(command.Lookup(args[0]), args) != c.patient {
+			t.Errorf("%+v is wrong", c)
+		}
+	}
+}
+
 func TestIndexedPatternsMatchAsTheirGlobsDo(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	draw := func() string {

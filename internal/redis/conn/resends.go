@@ -33,6 +33,8 @@ const (
 type volley struct {
 	// opening is a digest of its user, database and first bytes, which tells it from most others.
 	opening uint64
+	// came is no later than the arrival of its first input.
+	came time.Duration
 	// began leaves out the long waits that its client has asked for. One is under way since waitsSince, unless that is zero.
 	began, waitsSince time.Duration
 	// exposed means that one of its writes would apply again, and is not among answered.
@@ -47,7 +49,8 @@ type volley struct {
 func (c *session) beginVolley(input []byte) {
 	p, first := c.pipe, input[:min(len(input), openingBytes)]
 	opening := xxhash.Sum64(first) + 3*xxhash.Sum64String(c.login.user.Name) + uint64(c.tx.db)
-	p.volley = volley{opening: opening, began: min(p.now, p.in.earliest), answered: p.volley.answered[:0]}
+	came := min(p.now, p.in.earliest)
+	p.volley = volley{opening: opening, came: came, began: came, answered: p.volley.answered[:0]}
 	if p.volley.resent = c.shared.abandoned.find(p.volley.opening, p.now, false); p.volley.resent {
 		p.bans.addResent()
 	}
@@ -163,7 +166,7 @@ func (v *volley) leave(p *pipeline) {
 			p.shared.abandoned.add(v.digestOf(identity), sentToken{}, p.now, life)
 		}
 	}
-	p.leaveOrphans(v.began + doubtfulFor) // not from now, since a pause of the gateway may have hidden the close
+	p.leaveOrphans(v.came) // a pause of the gateway may have hidden the close since
 	together := new(leftTogether)
 	for o := range p.ops.Iter() {
 		if o.identity == 0 || o.answered() || (o.batch == nil && o.doubt == nil) {

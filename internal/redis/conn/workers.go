@@ -31,7 +31,7 @@ func (c *session) mayBePatient() bool { return !c.wishes.impatient && c.shared.l
 func (c *session) notePatience(spec *command.Spec, args command.Args) {
 	c.takes = spec.TakesJobs()
 	c.patient = c.mayBePatient() && (c.wishes.patient || c.takes || c.shared.patientKeys.match(spec, args))
-	c.addsJobs = c.patient && addsJobs(spec, args)
+	c.addsJobs = c.patient && command.AddsJobs(spec, args)
 	c.guarded = c.patient && spec.Has(command.Script) && c.shared.guardedKeys.match(spec, args)
 }
 

@@ -7,6 +7,8 @@ import "bytes"
 const (
 	// OfRun is added to that number if the restore keeps its keys apart from those of other runs.
 	OfRun = 0x80
+	// OfTrace starts the trace that a write to one of Sidekiq's queues leaves for late writes.
+	OfTrace = 0xf7
 	// OfEdits starts the feed's records of large collections among a transaction's staged changes. It is never stored.
 	OfEdits = 0xf8
 	// OfFollow starts a row of a follow of another server.

@@ -1,0 +1,206 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/rows"
+	"github.com/spotkv/spotkv/internal/redis/keyspace"
+)
+
+// A gateway still sends a write that adds to one of Sidekiq's queues after its client has timed out (conn/orphans.go).
+// Such a late write must not undo or repeat a write that came after it, through whichever gateway. So from cluster.Format9 on:
+//
+//  1. A write to such a queue leaves a trace: a hidden row that says when it ran, and which job it named.
+//     A command that names no job, or too many, leaves a trace that stands for every job.
+//  2. A late write says how old it is. It runs only if none of its jobs has a trace that is younger.
+//
+// Writes of other jobs, and a list's pops, leave the same jobs in the queue whether they come before a late write or after it.
+
+const (
+	// LateJobLife is how long after its arrival at a gateway a late write may run, and so how long a trace is kept.
+	LateJobLife = time.Minute
+	// mostTracedJobs bounds the traces of one command on one key.
+	mostTracedJobs = 64
+	// everyJob is the digest in a trace that stands for all jobs.
+	everyJob = 0
+)
+
+func init() { RegisterHidden("_late", -3, Write, KeyRange{}, runLate) }
+
+// queueKind returns the kind of the Sidekiq queue that has some name, or else keyspace.Absent.
+func queueKind(key []byte) keyspace.Kind {
+	switch {
+	case bytes.HasPrefix(key, []byte("queue:")):
+		return keyspace.ListKind
+	case string(key) == "retry", string(key) == "schedule":
+		return keyspace.SortedSetKind
+	case string(key) == "queues":
+		return keyspace.SetKind
+	}
+	return keyspace.Absent
+}
+
+// AddsJobs reports whether a command only adds to one of Sidekiq's queues.
+func AddsJobs(spec *Spec, args Args) bool {
+	switch spec.Name {
+	case "lpush", "rpush":
+		return queueKind(args[1]) == keyspace.ListKind
+	case "sadd":
+		return queueKind(args[1]) == keyspace.SetKind
+	case "zadd":
+		return queueKind(args[1]) == keyspace.SortedSetKind
+	}
+	return false
+}
+
+// LateBody turns the body of such a command, with its token, into that of a late write. The age is what it will have at the call's deadline.
+func LateBody(body []byte, age time.Duration) []byte {
+	return Rewrite(body, func(args Args) Args {
+		return slices.Concat(Args{[]byte("_late"), strconv.AppendInt(nil, age.Milliseconds(), 10)}, args)
+	})
+}
+
+// namedJobs returns the digests of the jobs that a command names, and reports false if the command may change any job.
+func namedJobs(spec *Spec, args Args) (digests []uint64, exact bool) {
+	var jobs Args
+	switch spec.Name {
+	case "lpush", "rpush":
+		// A push can only repeat another. A worker puts a job back at the other end, which is no repeat.
+		return []uint64{(xxhash.Sum64(args[2]) + xxhash.Sum64String(spec.Name)) | 1}, true
+	case "sadd", "srem", "zrem":
+		jobs = args[2:]
+	case "zincrby":
+		jobs = args[3:]
+	case "zadd":
+		for i := len(args) - 1; i > 2; i -= 2 { // from the end, since options come first
+			jobs = append(jobs, args[i])
+		}
+	default:
+		return nil, false
+	}
+	for _, job := range jobs {
+		digests = append(digests, xxhash.Sum64(job)|1)
+	}
+	return digests, true
+}
+
+// leavesTraces reports whether a late write could undo or repeat a command. Those that carry others leave that to them.
+func leavesTraces(spec *Spec) bool {
+	popsList := spec.Group == "list" && spec.TakesJobs()
+	return spec.Has(Write) && !spec.Has(internal|Script|Wraps) && !popsList && spec.Name != "sadd"
+}
+
+// traceJobs is for a command that has run. One that has changed nothing counts too, since its client relies on what it has found.
+func traceJobs(x *Request, spec *Spec, args Args) error {
+	if x.Format < cluster.Format9 || !spec.Has(Write) {
+		return nil
+	}
+	keys, step := spec.KeysIn(args)
+	for i := 0; i < len(keys); i += step {
+		kind := queueKind(keys[i])
+		if kind == keyspace.Absent || !leavesTraces(spec) {
+			continue
+		}
+		h, err := x.Load(keys[i])
+		if err != nil {
+			return err
+		}
+		if h.Exists() && h.Kind != kind { // so a late write fails anyway
+			continue
+		}
+		digests, exact := namedJobs(spec, args)
+		if !exact || len(digests) > mostTracedJobs {
+			digests = []uint64{everyJob}
+		}
+		for _, digest := range digests {
+			leaveTrace(x, traceHead(keys[i], digest))
+		}
+	}
+	return nil
+}
+
+// flushTraces are the traces that a step of a flush owes.
+type flushTraces []keyspace.Head
+
+// note is for a head that the step removes.
+func (ts *flushTraces) note(x *Request, h *keyspace.Head) {
+	if x.Format >= cluster.Format9 && h.Class == keyspace.KeyRows && queueKind(h.Name) != keyspace.Absent {
+		*ts = append(*ts, traceHead(h.Name, everyJob))
+	}
+}
+
+// traceHead returns what all traces of a job have in common. Databases share them.
+func traceHead(key []byte, job uint64) keyspace.Head {
+	name := binary.BigEndian.AppendUint64([]byte{keyspace.OfTrace}, xxhash.Sum64(key))
+	return keyspace.Head{Hash: cluster.Hash(key), Class: keyspace.StagedRows, Name: binary.BigEndian.AppendUint64(name, job)}
+}
+
+// leaveTrace stores one. Its name ends with the time and a new id, so it needs no read.
+// A transaction across shards only stages the head, and its commit comes here again.
+func leaveTrace(x *Request, h keyspace.Head) {
+	if x.sharing != nil {
+		x.Tx.Put(h.AppendKey(nil), []byte{0})
+		x.AddBytes(0)
+		return
+	}
+	id := x.NewOwnerID(h.Hash)
+	h.Name = slices.Concat(h.Name, binary.BigEndian.AppendUint64(nil, uint64(x.Now)), id[:])
+	h.Kind, h.Expiry = keyspace.StringKind, x.Now.Add(LateJobLife)
+	x.PutExcused(&h)
+}
+
+func isStagedTrace(c rows.Change) bool {
+	h := keyspace.ParseHead(c.Key)
+	return h.Class == keyspace.StagedRows && bytes.HasPrefix(h.Name, []byte{keyspace.OfTrace})
+}
+
+// hasTraceSince reports whether a write has named a job at some time or later.
+func hasTraceSince(x *Request, key []byte, job uint64, since cluster.Millis) (found bool) {
+	h := traceHead(key, job)
+	prefix := slices.Clip(h.AppendKey(nil))
+	span := rows.Span{Lo: binary.BigEndian.AppendUint64(prefix, uint64(since)), Hi: append(prefix, 0xff)}
+	x.ScanRows(span, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
+}
+
+// runLate is "_late age ONCE token PX life command...". It replies with nil if it yields to a later write.
+func runLate(x *Request, args Args) error {
+	age, err := parseIntIn(args[1], 0, LateJobLife.Milliseconds())
+	if err != nil {
+		return err
+	}
+	once, err := ParseOnce(args[2:])
+	if err != nil || !Is(args[2], "once") || len(once.Command) == 0 {
+		return ErrMalformed
+	}
+	spec, err := Find(once.Command)
+	if err != nil || !AddsJobs(spec, once.Command) {
+		return ErrMalformed
+	}
+	key := once.Command[1]
+	_, err = x.Load(key) // which waits for a transaction that has yet to leave its traces
+	if err != nil {
+		return err
+	}
+	digests, _ := namedJobs(spec, once.Command)
+	for _, digest := range append(digests, everyJob) {
+		if hasTraceSince(x, key, digest, max(x.Now-cluster.Millis(age), 0)) {
+			return x.null()
+		}
+		err = x.Exceeded()
+		if err != nil {
+			return err
+		}
+	}
+	return x.Run(Lookup(args[2]), args[2:])
+}
