@@ -21,8 +21,7 @@ The first shard keeps a record of the retirement, which changes only by compare-
 If the call comes first, no shipper writes an end, and the place is not needed. Otherwise `--abandon` must first create that end's verdict in the place, as the second region must before it opens.
 
 The record is the one that a cut-over from Redis uses, so nodes needed no change and no format. The verdict is a new file, which older tools never list or read.
-A follower of 0.10 therefore still ignores a call.
 
 ## Limits
 
-On a server that ignores conditional writes, two commands at the same moment can both succeed. A second region that follows a copy of the place does not see the verdict in the original. Several followers of one feed may all take over, since an operator may want copies. `--accept-data-loss` overrides a verdict on either side.
+Servers that ignore conditional writes, and followers of a copy or of 0.10, needed [more](bugs/both-regions-open-in-corners.md). Several followers of one feed may all take over, since an operator may want copies. `--accept-data-loss` overrides a verdict on either side.

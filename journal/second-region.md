@@ -15,7 +15,7 @@ A cluster in another region must take over with nothing lost if that is planned,
 | Whole transactions at a cut-over | Open only between two segments | Transactions across the second cluster's shards, for readers that it hardly has |
 | A base over old keys | Check all its files, overwrite, and then delete what has an older stamp, tokens and scripts too | To empty the cluster first. A token that stayed would vouch for a write that a recovery had lost |
 | Loading a base side by side | All its changes share one position, since each replaces a whole key | One sink. A base is in hash order, so that fed one shard at a time |
-| A gap in one shard | Stop everything before it | To go on with the other hashes. That loses less if the region dies before the next base, but tears transactions. `changes --skip-gaps` still gives those writes |
+| A gap in one shard | At first, to stop everything before it. Now [a sieve](bugs/gap-costs-a-region-more.md) | To go on with all of the other hashes, which tears transactions |
 | Who writes a planned end? | Whichever shipper is active, once it sees that every shard is shut. `backup --cut-over` shuts them, and is then a spare shipper | The cut-over alone. It would have to win a segment from a live shipper, and loses every time once its start takes over a second |
 | When is all shipped? | When each shard has answered a fetch that was sent after the shutting was seen | When `Through` passes the time of the shutting, which compares two machines' clocks |
 | The way back | A retired shard may begin a follow though it has keys | To empty it first, which a shut cluster refuses |

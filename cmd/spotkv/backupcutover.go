@@ -131,6 +131,8 @@ func (c *importCommand) judgeRecall(err error) error {
 	case errors.Is(err, feed.ErrTakenOver):
 		return fmt.Errorf("%w, and this cluster lacks what that has taken since\n"+
 			"Nothing was changed. Let this cluster follow the other one. To open it all the same, pass --accept-data-loss", err)
+	case errors.Is(err, feed.ErrUnheard), errors.Is(err, feed.ErrContested):
+		return fmt.Errorf("%w\nThe cluster stays shut. Make sure that no other store takes its writes, or will, and then pass --accept-data-loss", err)
 	}
 	return fmt.Errorf("the feed has ended, and it is not known whether another store has taken over: %w\n"+
 		"Nothing was changed. Name the feed's place in --follow, with its S3 options. To open the cluster all the same, pass --accept-data-loss", err)
@@ -201,7 +203,7 @@ func (c *importCommand) recall(ctx context.Context, end *feed.Ending) error {
 	if err != nil {
 		return err
 	}
-	err = backup.Patiently(ctx, backup.Options{Patience: c.Patience}, func() error { return feed.CallOff(ctx, place, end) })
+	err = backup.Patiently(ctx, backup.Options{Patience: c.Patience}, func() error { return feed.CallOff(ctx, place, end, c.AcceptDataLoss) })
 	if err != nil && !errors.Is(err, feed.ErrTakenOver) {
 		return fmt.Errorf("%s: %w", place, err)
 	}

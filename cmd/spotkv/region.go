@@ -160,6 +160,8 @@ func (c *importCommand) cutOverRegion(ctx context.Context, region *follow.Region
 		return fmt.Errorf("%w\nThe cluster stays shut. If the source is there, run `spotkv backup --cut-over` on it first. Otherwise pass --accept-data-loss", err)
 	case errors.Is(err, feed.ErrCalledOff):
 		return fmt.Errorf("%w\nThe cluster stays shut. Follow the source's new feed, with --afresh. If the source is lost, pass --accept-data-loss", err)
+	case errors.Is(err, feed.ErrContested):
+		return fmt.Errorf("%w\nThe cluster stays shut. If the source still refuses writes, pass --accept-data-loss", err)
 	case errors.Is(err, follow.ErrNotFollowing):
 		return fmt.Errorf("%w\nRun this without --cut-over first", err)
 	case err != nil && ctx.Err() != nil:
@@ -178,11 +180,12 @@ func (c *importCommand) cutOverRegion(ctx context.Context, region *follow.Region
 func printLoss(loss *follow.Loss, place string) {
 	fmt.Printf("The cluster has every write that the source acknowledged before %s. Later ones may be lost.\n", feed.Date(loss.Since))
 	for _, gap := range loss.Gaps {
-		fmt.Printf("It has stopped before segment %d, in which %v.\n", loss.Segment, gap)
+		fmt.Printf("The feed has a gap: %v.\n", gap)
 	}
+	list := fmt.Sprintf("spotkv changes --from %s/%s --since start", strings.TrimSuffix(place, "/"), feed.RemainderFolder)
 	if len(loss.Gaps) > 0 {
-		fmt.Printf("To list the changes that the feed has after that: spotkv changes --from %s --since %s --skip-gaps\n", place, feed.Date(loss.Since))
+		list += " --skip-gaps"
+		fmt.Printf("Of the later requests in the feed, the cluster has %d, and lacks %d that a gap has touched. To list those: %s\n", loss.Passed, loss.Held, list)
 	}
-	fmt.Printf("The source takes writes until its shipper reaches the place again. That then saves the rest: spotkv changes --from %s/%s --since start\n",
-		strings.TrimSuffix(place, "/"), feed.RemainderFolder)
+	fmt.Printf("The source takes writes until its shipper reaches the place again. That then saves the rest: %s\n", list)
 }

@@ -16,7 +16,7 @@ The shipper reads those for the transactions that a silent shard had torn. It wo
 
 **Cost.** A shipper that finds a forced end waits for as long as a shard is down. The way back is refused until `lost` is whole, or `--unfollow` has dropped it.
 
-**What remains.** If `recover` has recreated every shard, nothing ties the cluster to its feed. `backup --cut-over` then fails, and the empty cluster takes writes.
+If `recover` has recreated every shard, nothing ties the cluster to its feed. That needed [another fix](both-regions-open-in-corners.md).
 
 **Tests.** `TestEachShardIsShutThoughAnotherIsDown`, `TestAnyShardShowsThatAClusterIsStillTheFeeds`, `TestARetiredClusterFollowsOnlyOnceItsChangesAreShipped` and `TestARemainderBeginsWithTheSegmentsThatTheFollowerLacks`.
 The scripts are `down_shard_keeps_a_lost_region_open`, `lost_region_drops_its_remainder`, `recovered_region_is_never_stopped` and `lost_omits_the_writes_after_a_gap`.

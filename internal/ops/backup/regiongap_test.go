@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -26,15 +28,88 @@ func missedBehind(t *testing.T, gaps []feed.Gap) (differences []string) {
 	return got.Differences(contentsOf(t, o.shard), 0)
 }
 
-// The gap is in one hash, which no key has. If the first region is then lost, so is every write since the gap.
-func TestOpenBugAGapInOneShardStopsTheWholeFollower(t *testing.T) {
-	missed := missedBehind(t, nil)
-	if missed != nil {
-		t.Fatalf("with no gap the second region differs: %.600q", missed)
+// The gap is in one hash, which no key has.
+func TestAGapInOneShardDoesNotStopTheFollower(t *testing.T) {
+	for _, gaps := range [][]feed.Gap{nil, {{Hashes: cluster.HashRange{First: 1, Last: 1}, Why: "a shard was recovered"}}} {
+		if missed := missedBehind(t, gaps); missed != nil {
+			t.Errorf("with the gaps %v the second region differs: %.600q", gaps, missed)
+		}
 	}
-	missed = missedBehind(t, []feed.Gap{{Hashes: cluster.HashRange{First: 1, Last: 1}, Why: "a shard was recovered"}})
-	if missed != nil {
-		t.Skipf("expected to fail (journal/second-region.md): the second region lacks writes outside the gap: %.300q", missed)
+}
+
+// loseOneTag has a request on the tag "gone" miss the feed. The twin, which is to be as the second region, gets all that the gap does not touch.
+func loseOneTag(o, twin *origin) {
+	both := func(line string) {
+		o.do(line)
+		twin.do(line)
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
+	o.do("rpush {gone}list 1")
+	o.steps = nil
+	hash := cluster.Hash([]byte("gone"))
+	o.ship(feed.Header{Gaps: []feed.Gap{{Hashes: cluster.HashRange{First: hash, Last: hash}, Why: "a shard has dropped its changes"}}})
+	for range 4 {
+		o.do("rpush {gone}list 2")
+		o.do("incr {gone}money")
+		o.do("decr money")
+		last := len(o.steps) - 1
+		o.steps = append(o.steps[:last-1], slices.Concat(o.steps[last-1], o.steps[last]))
+		o.do("decr money")
+		both("incr orders")
+		o.run(1)
+		twin.run(1)
+	}
+}
+
+func TestALostRegionCostsOnlyWhatAGapHasTouched(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		o, twin := newOrigin(t, 2), newOrigin(t, 2)
+		s := newSecond(&origin{place: o.place, random: rand.New(rand.NewPCG(1, 1))}) // whose kills leave the twins' draws alike
+		for _, each := range []*origin{o, twin} {
+			each.base()
+			each.run(1)
+		}
+		synctest.Test(t, s.followFor)
+		loseOneTag(o, twin)
+		if followed {
+			synctest.Test(t, s.followFor)
+		}
+		o.run(2)
+		twin.run(2)
+		synctest.Test(t, func(t *testing.T) {
+			loss, err := s.cutOver(t, true)
+			if check(t, err); loss == nil || len(loss.Gaps) != 1 || loss.Held != 12 {
+				t.Fatalf("the loss is named as %+v", loss)
+			}
+			s.want(t, contentsOf(t, twin.shard), true)
+		})
+		listed := 0
+		for rest := feed.At(feed.Remainder(o.place), 1); ; {
+			segment, err := rest.Read(t.Context(), cluster.AllHashes)
+			if err != nil {
+				break
+			}
+			listed += len(segment.Steps)
+		}
+		if listed != 12 {
+			t.Errorf("the remainder has %d requests", listed)
+		}
+	}
+}
+
+func TestABaseMakesUpForAGapThatTheFollowerHasGoneBeyond(t *testing.T) {
+	o, twin := newOrigin(t, 3), newOrigin(t, 3)
+	s := newSecond(o)
+	o.base()
+	o.run(1)
+	loseOneTag(o, twin)
+	synctest.Test(t, s.followFor)
+	o.base()
+	o.run(2)
+	o.ship(feed.Header{End: true})
+	synctest.Test(t, func(t *testing.T) {
+		if loss, err := s.cutOver(t, false); loss != nil || err != nil {
+			t.Fatalf("a planned cut-over gives %+v, %v", loss, err)
+		}
+		s.want(t, contentsOf(t, o.shard), true)
+	})
 }

@@ -45,34 +45,58 @@ func IsRemainder(ctx context.Context, place Place) bool {
 	return err == nil && len(first.Gaps) == 0
 }
 
-// BeginRemainder writes the start of a store's remainder, as far as that is not there. That is the segments from the first that the
-// second region lacks, without the gaps that a filter drops, and then a sequel, from which a shipper goes on.
-func BeginRemainder(ctx context.Context, store Store, lacking uint64, drops func(Gap) bool, sequel Header) error {
+// BeginRemainder writes the start of a store's remainder, as far as that is not there.
+// That is what CopyUntaken writes, and then a sequel, from which a shipper goes on.
+func BeginRemainder(ctx context.Context, store Store, taken Taken, sequel Header) error {
+	to, err := copyUntaken(ctx, store, taken)
+	if err != nil {
+		return err
+	}
+	sequel.CursorsIn = to.Next()
+	return writeOrPass(ctx, to, &Segment{Header: sequel})
+}
+
+// CopyUntaken writes to a store's remainder the changes that its ended feed has, and that the follower lacks by its verdict.
+// So they can be read though the feed's cluster never returns. It is safe to repeat, and beside a shipper that does the same.
+func CopyUntaken(ctx context.Context, store Store) error {
+	end, err := Last(ctx, store)
+	if err != nil {
+		return err
+	}
+	taken, err := TakenBefore(ctx, store, end)
+	if err == nil {
+		_, err = copyUntaken(ctx, store, taken)
+	}
+	return err
+}
+
+func copyUntaken(ctx context.Context, store Store, taken Taken) (*Chain, error) {
 	id, err := readSmall(ctx, store, idName)
 	if err == nil {
 		err = Remainder(store).Put(ctx, idName, strings.NewReader(id+"\n"))
 	}
-	from, to := At(store, lacking), At(Remainder(store), 1)
+	var sieve Sieve
+	from, to := At(store, taken.Whole), At(Remainder(store), 1)
 	for err == nil {
 		var s *Segment
 		s, err = from.Read(ctx, cluster.AllHashes)
 		if err != nil || s.End {
 			break
 		}
-		if to.Next() == 1 {
+		if s.Number < taken.Sifted {
+			_, s.Steps, err = sieve.Sift(s)
+		}
+		if err == nil && to.Next() == 1 {
 			err = writeOrPass(ctx, to, &Segment{Header: Header{Cluster: s.Cluster, CursorsIn: 1}})
 		}
 		s.Cursors, s.Marks, s.CursorsIn = nil, nil, 1
-		s.Gaps, s.GapIn = slices.DeleteFunc(s.Gaps, drops), 0
+		// The changes of a shard that was only silent come behind the sequel.
+		s.Gaps, s.GapIn = slices.DeleteFunc(s.Gaps, func(g Gap) bool { return g.Why == WhySilent }), 0
 		if err == nil {
 			err = writeOrPass(ctx, to, s)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	sequel.CursorsIn = to.Next()
-	return writeOrPass(ctx, to, &Segment{Header: sequel})
+	return to, err
 }
 
 // writeOrPass writes a chain's next segment, unless another process has.

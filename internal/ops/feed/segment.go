@@ -148,6 +148,9 @@ type Gap struct {
 	Why string
 }
 
+// WhySilent is the reason of a gap whose changes are only late.
+const WhySilent = "a shard did not answer, and others have their parts of its transactions"
+
 func (g Gap) String() string {
 	return fmt.Sprintf("changes of the hashes %016x-%016x between %s and %s are missing: %s", g.Hashes.First, g.Hashes.Last, Date(g.Since), Date(g.Until), g.Why)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -144,6 +145,12 @@ func (o *Outflow) publish() {
 
 // Run follows Connect. It takes over from any earlier run, and returns nil once the server has the feed up to a planned end.
 func (o *Outflow) Run(ctx context.Context) error {
+	noting, stopNoting := context.WithCancel(ctx)
+	var noter sync.WaitGroup
+	noter.Go(func() { keepNotingFollowed(noting, o.From, o.Options.Tell) })
+	defer noter.Wait()
+	defer stopNoting()
+
 	err := o.takeOver(ctx)
 	for err == nil && !o.at.Ended {
 		err = o.applySegments(ctx)
@@ -376,7 +383,7 @@ func (o *Outflow) Finish(ctx context.Context, proof *Proof) error {
 			return err
 		}
 	}
-	if err := backup.Patiently(ctx, o.Options, func() error { return feed.TakeOver(ctx, o.From, 0) }); err != nil {
+	if err := backup.Patiently(ctx, o.Options, func() error { return feed.TakeOver(ctx, o.From, feed.Taken{}) }); err != nil {
 		return err
 	}
 	databases, err := o.server.databases()

@@ -69,6 +69,21 @@ func goesFurther(base *backup.Manifest, last *feed.Header, at *backup.Bookmark, 
 	return base.Segment >= at.Segment
 }
 
+// keepNotingFollowed shows the source that it can call a cut-over off in this place, until the context ends.
+// A follower needs no right to write there, so a failure costs only that.
+func keepNotingFollowed(ctx context.Context, place backup.Storage, tell func(string)) {
+	for told := false; ctx.Err() == nil; _ = pause(ctx, beatsPerInspection*beat) {
+		_, _, err := feed.Identify(ctx, place) // or it would write beneath a volume that is not mounted
+		if err == nil {
+			err = feed.NoteFollowed(ctx, place)
+		}
+		if err != nil && ctx.Err() == nil && !told {
+			tell(fmt.Sprintf("A note could not be left in the feed's place: %v. Until one is, `import --abandon` on the source needs --accept-data-loss.", err))
+			told = true
+		}
+	}
+}
+
 // checkSameFeed fails if a place has come to hold another feed. One that holds none may only be away.
 func checkSameFeed(ctx context.Context, place backup.Storage, id change.FeedID, o backup.Options) error {
 	return backup.Patiently(ctx, o, func() error {

@@ -20,7 +20,8 @@ import (
 )
 
 // This file has the life of a process that follows another cluster's feed: standing by, taking over, and staying alive.
-// regionapply.go writes the keys, and regioncut.go opens the cluster. docs/replication.md has the argument.
+// regionapply.go writes the keys, regiongap.go does so behind a gap, and regioncut.go opens the cluster.
+// docs/replication.md has the argument.
 
 const (
 	// The active follower saves its plan at least once a beat. A spare takes over after silentBeats without that.
@@ -55,8 +56,9 @@ type feedPlan struct {
 	setbacks
 	// Ended means that the last segment was the feed's end, and Forced that it was no planned one.
 	Ended, Forced bool
-	// Gaps are those of the next segment, which the cluster cannot pass without a later base.
-	Gaps []feed.Gap
+	// Gaps are those from the next segment on, which the Bookmark cannot pass without a later base. Beyond may then say what it has all the same.
+	Gaps   []feed.Gap
+	Beyond *beyondGap `cbor:",omitempty"`
 	// Decided means that a cut-over has begun to open the shards, so that nothing more may be written.
 	Decided bool
 }
@@ -256,6 +258,10 @@ func (r *Region) lead(ctx context.Context, last ingest.Pact, work func(context.C
 	group, ctx := errgroup.WithContext(ctx)
 	done := errors.New("done")
 	group.Go(func() error { return r.keepAlive(ctx) })
+	group.Go(func() error {
+		keepNotingFollowed(ctx, r.From, r.To.Tell)
+		return nil
+	})
 	group.Go(func() error {
 		if err := work(ctx); err != nil {
 			return err

@@ -30,7 +30,12 @@ func (r *Region) applyToEnd(ctx context.Context) error {
 		if !errors.Is(err, errNeedsBase) {
 			return err
 		}
-		base, err := awaitBase(ctx, r.From, r.id, r.current().Bookmark, err, r.options())
+		var base *foundBase
+		if errors.Is(err, errAtGap) {
+			base, err = r.awaitBaseBeyondGap(ctx)
+		} else {
+			base, err = awaitBase(ctx, r.From, r.id, r.current().Bookmark, err, r.options())
+		}
 		if errors.Is(err, errNoBase) && len(r.current().Gaps) > 0 {
 			return nil
 		}
@@ -198,8 +203,12 @@ func (r *Region) prepareRounds(ctx context.Context, position uint64, segments <-
 func (r *Region) applyRound(ctx context.Context, round *round) error {
 	if len(round.Gaps) > 0 {
 		r.To.tellf("Segment %d has a gap: %v.", round.Number, round.Gaps[0])
-		r.update(func(p *feedPlan, _ *RegionStatus) { p.Gaps = round.Gaps[:min(len(round.Gaps), mostGapsKept)] })
-		return errNeedsBase
+		r.update(func(p *feedPlan, _ *RegionStatus) {
+			if p.Beyond == nil {
+				p.Gaps = round.Gaps[:min(len(round.Gaps), mostGapsKept)]
+			}
+		})
+		return errAtGap
 	}
 	err := round.failure
 	if err == nil && round.changes > 0 {

@@ -17,16 +17,28 @@ var ErrWouldLose = errors.New("the cluster may lack some of the source's writes"
 // Loss is what a cut-over may lack: the writes that the source has acknowledged since a date.
 type Loss struct {
 	Since cluster.Millis
-	// Gaps, if there are any, have kept the cluster from taking the feed's segments from this one on.
-	Gaps    []feed.Gap
-	Segment uint64
+	// Gaps, if there are any, have kept the cluster from taking some later requests that the feed has. Held counts those, and Passed the others.
+	Gaps         []feed.Gap
+	Passed, Held int64
 }
 
 func (p *feedPlan) loss() *Loss {
 	if p.Ended && !p.Forced {
 		return nil
 	}
-	return &Loss{Since: p.Through, Gaps: p.Gaps, Segment: p.Segment}
+	loss := &Loss{Since: p.Through, Gaps: p.Gaps}
+	if p.Beyond != nil {
+		loss.Passed, loss.Held = p.Beyond.Passed, p.Beyond.Held
+	}
+	return loss
+}
+
+func (p *feedPlan) taken() feed.Taken {
+	taken := feed.Taken{Whole: p.Segment}
+	if p.Beyond != nil {
+		taken.Sifted = p.Beyond.Segment
+	}
+	return taken
 }
 
 // CutOver applies the feed up to its end, and opens the cluster. With acceptLoss it ends the feed itself, if the source has not.
@@ -45,7 +57,10 @@ func (r *Region) CutOver(ctx context.Context, acceptLoss bool) (*Loss, error) {
 			if err := r.open(ctx, pact); err != nil {
 				return nil, err
 			}
-			return p.loss(), r.takeOverEnd(ctx, true) // which release 0.10 has not done when it decided
+			if err := r.takeOverEnd(ctx, true); err != nil { // which release 0.10 has not done when it decided
+				return nil, err
+			}
+			return p.loss(), r.listUntaken(ctx, p)
 		case pact.Stage != ingest.Following:
 			return nil, ErrNotFollowing
 		}
@@ -69,6 +84,18 @@ func (r *Region) CutOver(ctx context.Context, acceptLoss bool) (*Loss, error) {
 			return nil, err
 		}
 	}
+}
+
+// listUntaken follows the opening. It writes the changes that gaps have kept from the cluster to the feed's remainder.
+func (r *Region) listUntaken(ctx context.Context, p *feedPlan) error {
+	if len(p.Gaps) == 0 {
+		return nil
+	}
+	err := backup.Patiently(ctx, r.options(), func() error { return feed.CopyUntaken(ctx, r.From) })
+	if err != nil {
+		return fmt.Errorf("the cluster takes writes, but the changes that it lacks could not be listed, so run this again: %w", err)
+	}
+	return nil
 }
 
 // checkAbandoned fails if some shard has been opened without a decision.
@@ -116,8 +143,9 @@ func (r *Region) decide(ctx context.Context, acceptLoss bool) error {
 // takeOverEnd keeps the source from calling the cut-over off, and tells it how far the cluster has got.
 // An end that has been called off counts as forced.
 func (r *Region) takeOverEnd(ctx context.Context, acceptLoss bool) error {
-	err := backup.Patiently(ctx, r.options(), func() error { return feed.TakeOver(ctx, r.From, r.current().Segment) })
-	if errors.Is(err, feed.ErrCalledOff) && acceptLoss {
+	p := r.current()
+	err := backup.Patiently(ctx, r.options(), func() error { return feed.TakeOver(ctx, r.From, p.taken()) })
+	if (errors.Is(err, feed.ErrCalledOff) || errors.Is(err, feed.ErrContested)) && acceptLoss {
 		r.update(func(p *feedPlan, _ *RegionStatus) { p.Forced = true })
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -75,6 +76,33 @@ func (t *Target) Retire(ctx context.Context) error {
 		job++
 	}
 	return t.enterHomeLast(ctx, *retiredPact(job))
+}
+
+// Forgetful reports whether every shard has been recovered, and the cluster knows of no cut-over or follow that has come to an end.
+func (t *Target) Forgetful(ctx context.Context) (bool, error) {
+	var remembers atomic.Bool
+	err := t.eachShard(ctx, func(ctx context.Context, shard cluster.HashRange) error {
+		if remembers.Load() {
+			return nil
+		}
+		pact, err := t.pactAt(ctx, shard)
+		if err != nil {
+			return err
+		}
+		recovery, err := t.ask(ctx, shard, false, ingest.RecoveryArgs())
+		if err == nil && (recovery.Int == 0 || (pact.Job != 0 && pact.Stage != ingest.Retired)) {
+			remembers.Store(true)
+		}
+		return err
+	})
+	if remembers.Load() {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	_, sealed, err := t.Retirement(ctx)
+	return err == nil && sealed == nil, err
 }
 
 func latestJob(pacts []ingest.Pact) uint64 {

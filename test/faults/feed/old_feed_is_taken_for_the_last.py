@@ -16,7 +16,7 @@ def story():
         need((done := fleet.command("backup", "--to", feed.place, "--cut-over")).returncode == 0, done.stderr)
         if feed is first:
             need(within(20, lambda: not fleet.running("shipper")), "the shipper does not end")
-            need((done := fleet.command("import", "--abandon")).returncode == 0, done.stderr)
+            need((done := fleet.command("import", "--abandon", "--accept-data-loss")).returncode == 0, done.stderr)
             save(client, {"order:1": b"paid"})
     done = fleet.command("backup", "--to", (second if CONTROL else first).place, "--cut-over")
     expect(done.returncode == (0 if CONTROL else 1), f"it exits with {done.returncode}: {done.stdout} {done.stderr}")

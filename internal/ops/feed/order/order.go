@@ -51,7 +51,7 @@ const (
 	WhyLeap    = "a shard was recovered, or had dropped changes that were not shipped in time, or its feed was off"
 	WhyRewound = "a shard has gone back to an earlier state, as when it starts from snapshots"
 	WhyNoPart  = "a shard lacks its part of a transaction"
-	WhySilent  = "a shard did not answer, and others have their parts of its transactions"
+	WhySilent  = feed.WhySilent
 )
 
 // Sequencer is one shipper's state. After an error of the place that leaves it unsure what is stored, it is replaced.

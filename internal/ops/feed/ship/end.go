@@ -21,6 +21,8 @@ type Door interface {
 	Shut(ctx context.Context) error
 	// Retire shuts every shard. It is safe to repeat.
 	Retire(ctx context.Context) error
+	// Forgetful reports whether every shard has been recovered, and the cluster knows of no cut-over or follow that has come to an end.
+	Forgetful(ctx context.Context) (bool, error)
 	// Retirement returns the number of the one that is in force, or zero, and the end that has been sealed for it, or nil.
 	Retirement(ctx context.Context) (job uint64, end *feed.Ending, err error)
 	// Seal must succeed before a retirement's end is written. It fails with feed.ErrCalledOff if that retirement is over.
@@ -109,6 +111,9 @@ func (r *run) mayEnd(segment *feed.Segment) bool {
 
 // afterEnd saves what a forced end has left out, and has the shards keep no more changes for the feed.
 func (s *Shipper) afterEnd(ctx context.Context, id change.FeedID) error {
+	if err := s.insist(ctx, mayPass, func() error { return s.remindRecreated(ctx, id) }); err != nil {
+		return err
+	}
 	if s.State().Last.Forced {
 		if err := s.saveRemainder(ctx, id); err != nil {
 			return err
@@ -117,17 +122,50 @@ func (s *Shipper) afterEnd(ctx context.Context, id change.FeedID) error {
 	return s.insist(ctx, mayPass, func() error { return release(ctx, s.Cluster, id) })
 }
 
+// remindRecreated is for a cluster whose shards `recover` has all recreated, so that none knows of the feed or of its end.
+// After a planned end it retires that cluster again. After a forced one it turns the feed on, and saveRemainder does the rest.
+func (s *Shipper) remindRecreated(ctx context.Context, id change.FeedID) error {
+	feeds, err := anyKeepsChanges(ctx, s.Cluster, func(other change.FeedID) bool { return other != 0 })
+	if err != nil || feeds {
+		return err
+	}
+	forgetful, err := s.Door.Forgetful(ctx)
+	if err != nil || !forgetful {
+		return err
+	}
+	end := s.State().Last
+	calledOff, err := feed.IsCalledOff(ctx, s.Store, end.Number)
+	if err != nil || calledOff {
+		return err
+	}
+	saved, err := s.remainderHasEnded(ctx)
+	if err != nil {
+		return err
+	}
+	if end.Forced && !saved {
+		_, err = ask(ctx, s.Cluster, switchCall(cluster.Point(0), id, nil))
+		return err
+	}
+	s.Log.Warn("the feed has ended with a cut-over, and every shard has been recreated since, so this cluster is shut again")
+	return s.retire(ctx, id)
+}
+
+func (s *Shipper) remainderHasEnded(ctx context.Context) (bool, error) {
+	last, err := feed.Last(ctx, feed.Remainder(s.Store))
+	if errors.Is(err, feed.ErrNone) {
+		return false, nil
+	}
+	return err == nil && last.End, err
+}
+
 // saveRemainder leaves a cluster alone if none of its shards keeps changes for the feed, as after a way back.
 // One that does is enough, since others may be down, or may have been recreated empty.
 func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 	rest := &Shipper{Cluster: s.Cluster, Door: s.Door, Store: feed.Remainder(s.Store), Log: s.Log, Interval: s.Interval, baseless: true}
 	var needed bool
 	err := s.insist(ctx, mayPass, func() error {
-		last, err := feed.Last(ctx, rest.Store)
-		if err == nil && last.End {
-			return nil
-		}
-		if err != nil && !errors.Is(err, feed.ErrNone) {
+		saved, err := s.remainderHasEnded(ctx)
+		if err != nil || saved {
 			return err
 		}
 		needed, err = anyKeepsChangesFor(ctx, s.Cluster, id)
@@ -137,10 +175,10 @@ func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 		return err
 	}
 	s.Log.Warn("a second region has taken over, so this cluster is shut, and the changes that were not shipped are saved", "folder", feed.RemainderFolder)
-	if err := s.retireAfterForcedEnd(ctx, id); err != nil {
+	if err := s.retire(ctx, id); err != nil {
 		return err
 	}
-	lacking, err := s.awaitLacking(ctx)
+	taken, err := s.awaitTaken(ctx)
 	if err != nil {
 		return err
 	}
@@ -149,9 +187,7 @@ func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 		if _, err := sequencer.Resume(ctx, s.Store); !errors.Is(err, feed.ErrEnded) {
 			return errors.Join(errors.New("read the feed up to its end"), err)
 		}
-		// The changes of a shard that was only silent are in the remainder.
-		isSilence := func(g feed.Gap) bool { return g.Why == order.WhySilent }
-		return feed.BeginRemainder(ctx, s.Store, lacking, isSilence, sequencer.Sequel())
+		return feed.BeginRemainder(ctx, s.Store, taken, sequencer.Sequel())
 	})
 	if err != nil && !errors.Is(err, feed.ErrEnded) {
 		return err
@@ -159,8 +195,8 @@ func (s *Shipper) saveRemainder(ctx context.Context, id change.FeedID) error {
 	return rest.shipToEnd(ctx, id)
 }
 
-// retireAfterForcedEnd shuts each shard as soon as it answers, and returns once all are shut.
-func (s *Shipper) retireAfterForcedEnd(ctx context.Context, id change.FeedID) error {
+// retire follows the feed's end. It shuts each shard as soon as it answers, and returns once all are shut.
+func (s *Shipper) retire(ctx context.Context, id change.FeedID) error {
 	for tries := 0; ; tries++ {
 		err := s.Door.Shut(ctx)
 		if err == nil {
@@ -180,17 +216,18 @@ func (s *Shipper) retireAfterForcedEnd(ctx context.Context, id change.FeedID) er
 	if err != nil {
 		return err
 	}
-	return s.Door.Seal(ctx, job, feed.Ending{Feed: id, Place: s.Name, Segment: s.State().Last.Number, Forced: true})
+	end := s.State().Last
+	return s.Door.Seal(ctx, job, feed.Ending{Feed: id, Place: s.Name, Segment: end.Number, Forced: end.Forced})
 }
 
-// awaitLacking returns the first segment that the second region has not applied, once that has said so.
-func (s *Shipper) awaitLacking(ctx context.Context) (lacking uint64, err error) {
+// awaitTaken returns what the second region has of the feed, once that has said so.
+func (s *Shipper) awaitTaken(ctx context.Context) (taken feed.Taken, err error) {
 	err = s.insist(ctx, mayPass, func() error {
-		lacking, err = feed.Lacking(ctx, s.Store, new(s.State().Last))
+		taken, err = feed.TakenBefore(ctx, s.Store, new(s.State().Last))
 		if errors.Is(err, feed.ErrNotYet) {
 			return errors.New("the second region has not said how far it has got: let its `import --cut-over` finish, or run that again")
 		}
 		return err
 	})
-	return lacking, err
+	return taken, err
 }

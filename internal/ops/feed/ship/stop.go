@@ -60,6 +60,11 @@ func release(ctx context.Context, c Cluster, id change.FeedID) error {
 
 // anyKeepsChangesFor reports whether some shard keeps its changes for a feed. It fails only if it cannot tell.
 func anyKeepsChangesFor(ctx context.Context, c Cluster, id change.FeedID) (bool, error) {
+	return anyKeepsChanges(ctx, c, func(current change.FeedID) bool { return current == id })
+}
+
+// anyKeepsChanges is anyKeepsChangesFor any feed that is wanted.
+func anyKeepsChanges(ctx context.Context, c Cluster, wanted func(change.FeedID) bool) (bool, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var found atomic.Bool
@@ -68,7 +73,7 @@ func anyKeepsChangesFor(ctx context.Context, c Cluster, id change.FeedID) (bool,
 			return nil
 		}
 		current, err := feedOf(ctx, c, shard)
-		if err == nil && current == id {
+		if err == nil && wanted(current) {
 			found.Store(true)
 			stop()
 		}

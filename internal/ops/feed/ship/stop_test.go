@@ -66,6 +66,8 @@ func (*slowSwitch) Format() cluster.Format { return cluster.BuildFormats.Newest 
 
 func (*slowSwitch) Retirement(context.Context) (uint64, *feed.Ending, error) { return 0, nil, nil }
 
+func (*slowSwitch) Forgetful(context.Context) (bool, error) { return false, nil }
+
 func (c *slowSwitch) Submit(calls ...router.Call) {
 	for _, call := range calls {
 		if change.IsFetch(call.Body) {
