@@ -1,4 +1,6 @@
-# Clones and their originals' last write (open)
+# Clones and their originals' last write
+
+Such clones [no longer elect](a-new-address-may-be-a-clone.md). This page is about the attempt before that.
 
 A fix was built, and taken back, since it halted shards beside one ordinary copied folder. [Its patch](clones-and-the-last-write.patch) has the code, the tests and the argument.
 

@@ -36,3 +36,4 @@ Two leads were not reproduced: errands that reach a former self, and a child tha
 `TestOpenBugASeedCanGoUnvisitedForMinutes` passes with visits in turn.
 
 **Since then.** It is fixed, since [copies never elect](../copies-never-elect.md). `TestACopyOfAWholeCellGivesWayOnContact` has these stories.
+Nodes now visit their seeds in turn, so each seed has a visit from each node within 20 s for each seed and cell (`TestANodeVisitsItsSeedsInTurn`).

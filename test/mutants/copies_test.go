@@ -28,6 +28,12 @@ func TestCopyMutants(t *testing.T) {
 			edit{"core/node/node.go", "if !n.host.Copied() {", "if true {"}},
 		"a copy's progress is held against its original": {simulated("TestACopysProgressIsNotHeldAgainstItsOriginal", "cannot be raised"),
 			edit{"core/node/inquiry.go", "s.oldDisk || s.roster.Self().Copy()", "s.oldDisk"}},
+		"a new address raises no doubt": {simulated("TestClonesThatNothingTellsApartRollNoWriteBack", "a clone has elected"),
+			edit{"core/node/inquiry.go", "last.Addr != s.Self().Addr && ", "false && "}},
+		"a clone forgets its new address at a restart": {simulated("TestClonesThatNothingTellsApartRollNoWriteBack", "a clone has elected"),
+			edit{"core/node/inquiry.go", "return last.Readdressed() || ", "return "}},
+		"only the planner halts a shard": {simulated("TestTheHaltOfTwoHistoriesOutlastsThePlannersWord", "serve an old value again"),
+			edit{"core/node/report.go", "return byPlanner || n.host.Halts(shard)", "return byPlanner"}},
 		"an original gives way to a copy": {simulated("TestACopyOfAWholeCellGivesWayOnContact", "has given way"),
 			edit{"core/node/twin.go", "case r.twin.MereCopy() && ", "case false && "}},
 	} {

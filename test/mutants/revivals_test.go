@@ -55,7 +55,7 @@ func TestRevivalMutants(t *testing.T) {
 		"twins of two histories serve": {catcher{"core/node", "^TestANodeWhoseTwinIsOfAnotherHistory", "version 2 it answers: true"},
 			edit{"core/node/twin.go", "return r.answered != nil || r.now.Mono < r.partedUntil", "return false"}},
 		"a stray that was overtaken passes for an earlier stage": {catcher{"core/replica", "^TestAStrayThatHasAppliedPast", "passed by: false"},
-			edit{"core/replica/kinship.go", "if r.kinship.overtaken {", "if false {"}},
+			edit{"core/replica/kinship.go", "if r.kinship.overtakenBy != 0 {", "if false {"}},
 		"every crash lists a revival": {simulated("TestCrashesOfAllProcessesListNoRevival", "a crash lists a revival"),
 			edit{"core/replica/install.go", "r.Doubtful() || !listed", "true || !listed"}},
 		"a fence ends the wait of a shard that is to be rebuilt": {simulated("TestAShardThatARecoveryWillRebuildDoesNotReturnBesideIt", "returns beside its recovery"),

@@ -63,6 +63,7 @@ type laterFields struct {
 	Stopping    bool   `cbor:"stopping,omitempty"`
 	Copy        bool   `cbor:"copy,omitempty"`
 	MereCopy    bool   `cbor:"mere_copy,omitempty"`
+	Readdressed bool   `cbor:"readdressed,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -122,6 +123,12 @@ func (m *Machine) MereCopy() bool { return m.later().MereCopy }
 func (m *Machine) SetCopy(is, mere bool) {
 	m.editLater(func(l *laterFields) { l.Copy, l.MereCopy = is, mere })
 }
+
+// Readdressed reports whether the machine counts as a Copy because its disk has started at a new address, where it may be a clone.
+func (m *Machine) Readdressed() bool { return m.later().Readdressed }
+
+// SetReaddressed is for the machine's owner.
+func (m *Machine) SetReaddressed(is bool) { m.editLater(func(l *laterFields) { l.Readdressed = is }) }
 
 // OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

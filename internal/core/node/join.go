@@ -80,10 +80,21 @@ func (j *joining) tick(applicants func() []cluster.Machine) time.Duration {
 		}
 	case j.asked <= greetings:
 		j.tellSeeds(&wire.Ping{})
-	case len(seeds) > 0 && j.env.Rand.IntN(visitSeedEvery*len(j.cells.atlas)) == 0:
-		j.out.Control(cluster.Contact{Addr: seeds[j.env.Rand.IntN(len(seeds))]}, j.cells.join())
+	case len(seeds) > 0:
+		j.visitSeedInTurn()
 	}
 	return j.next
+}
+
+// visitSeedInTurn visits the next seed, if that is due. Reverted machines serve old values until one
+// of them visits a seed that knows better, so no seed may be left to chance. The node's id spreads the visits.
+func (j *joining) visitSeedInTurn() {
+	seeds := j.options.Seeds
+	period := uint64(visitSeedEvery * len(j.cells.atlas))
+	round := uint64(j.asked) + uint64(j.Self().ID)
+	if round%period == 0 {
+		j.out.Control(cluster.Contact{Addr: seeds[round/period%uint64(len(seeds))]}, j.cells.join())
+	}
 }
 
 // receiveMisdirected takes a frame that is for another node or from another cluster.

@@ -9,8 +9,8 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
-// Copies of a cell serve until one of them visits a seed among the originals, so that must not be left to chance.
-func TestOpenBugASeedCanGoUnvisitedForMinutes(t *testing.T) {
+// Reverted machines serve until one of them visits a seed that knows better, so that must not be left to chance.
+func TestANodeVisitsItsSeedsInTurn(t *testing.T) {
 	w, cell := newTown(t), []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0)}
 	seeds := []string{"a", "b", "c"}
 	for _, m := range cell {
@@ -27,7 +27,7 @@ func TestOpenBugASeedCanGoUnvisitedForMinutes(t *testing.T) {
 	})
 	for _, m := range cell {
 		if slices.Sort(visited[m.ID]); !slices.Equal(visited[m.ID], seeds) {
-			t.Skipf("expected to fail (journal/bugs/copy-of-a-whole-cell.md): %v has visited %v", m.ID, visited[m.ID])
+			t.Errorf("%v has visited %v", m.ID, visited[m.ID])
 		}
 	}
 }

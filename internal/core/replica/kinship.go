@@ -18,9 +18,12 @@ type kinship struct {
 	era, placed cluster.Era
 	// alike were last heard in the same era, and need not be told how it came about.
 	alike []cluster.ReplicaID
-	// rivalled means that it has heard from another history. overtaken means that this has gone on from the
-	// replica's configuration, but from an earlier place in its log.
-	rivalled, overtaken bool
+	// rivalled means that it has heard from another history.
+	rivalled bool
+	// overtakenBy is the era of a history that has gone on from the replica's configuration, but from an earlier place in its log.
+	overtakenBy cluster.Era
+	// haltedUntil is when the last word lapses that another history has passed this one by.
+	haltedUntil time.Duration
 	// passing means that it is to leave this configuration if it leads: see PassBy.
 	passing bool
 	// putOffSince is when it first put off an era, or zero.
@@ -31,7 +34,7 @@ type kinship struct {
 func (k *kinship) onConfig(c *cluster.Config) {
 	era := c.History().Era()
 	alike := slices.DeleteFunc(k.alike, func(id cluster.ReplicaID) bool { return era != k.era || c.Member(id) == nil })
-	*k = kinship{era: era, alike: alike}
+	*k = kinship{era: era, alike: alike, haltedUntil: k.haltedUntil}
 }
 
 // sign names the era on a message, and the whole history for a receiver that may not know it.
@@ -42,6 +45,9 @@ func (k *kinship) sign(r *Replica, m *wire.ShardMessage) {
 		m.History = new(r.state.Config.History())
 	}
 	m.Reviving = r.leader != nil && r.outset.unlisted
+	if r.host.Format >= cluster.Format9 {
+		m.Refutes = k.overtakenBy
+	}
 }
 
 // accepts reports whether a replica may act on a message.
@@ -50,6 +56,9 @@ func (k *kinship) accepts(r *Replica, m *wire.ShardMessage) bool {
 		k.alike = slices.Delete(k.alike, at, at+1)
 	} else if at < 0 && m.Era == k.era && k.era != 0 && r.state.Config.Member(m.From) != nil {
 		k.alike = append(k.alike, m.From)
+	}
+	if m.Refutes != 0 && r.state.Config.History().Has(m.Refutes) {
+		k.halt(r)
 	}
 	switch {
 	case m.Era == k.era:
@@ -84,15 +93,37 @@ func (r *Replica) Meet(other cluster.History) (parted bool) {
 	own, k := r.state.Config.History(), &r.kinship
 	contradicted := other.Contradicts(own, r.Applied())
 	parted = contradicted || own.Parted(other)
-	k.rivalled, k.overtaken = k.rivalled || parted, k.overtaken || contradicted
+	k.rivalled = k.rivalled || parted
+	if contradicted {
+		k.overtakenBy = other.Era()
+	}
+	if own.StraysFrom(other) {
+		k.halt(r)
+	}
 	return parted
+}
+
+// halt has a replica take no request for a while. The planner halts the shard too. But twins share
+// their ids, so the planner's word may go to the other process of a node.
+func (k *kinship) halt(r *Replica) {
+	k.haltedUntil = r.now() + ledWithin
+	r.host.haltedUntil = k.haltedUntil
+}
+
+// Halts reports whether a shard's requests must go unanswered, since its replica has lately heard of a history that has passed its own by.
+func (h *Host) Halts(shard cluster.ShardID) bool {
+	if h.now >= h.haltedUntil {
+		return false
+	}
+	r := h.Replica(shard)
+	return r != nil && h.now < r.kinship.haltedUntil
 }
 
 // strayHistory is what a replica without a leader tells the planner. One that has applied past another history's revival has
 // passed that by, though it cannot change its configuration to show it.
 func (r *Replica) strayHistory() *cluster.History {
 	h := r.state.Config.History()
-	if r.kinship.overtaken {
+	if r.kinship.overtakenBy != 0 {
 		h.Version++
 	}
 	return &h

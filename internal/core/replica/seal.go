@@ -52,11 +52,15 @@ func (v *voice) weigh(id cluster.ReplicaID, nonce uint64, s cluster.Standing) cl
 	return s
 }
 
-// Copied reports whether the replica would vote but for its doubt, and knows that its last admission names another disk.
+// Copied reports whether the replica would vote but for its doubt, and its disk is a copy or may be a clone.
+// The seal of a possible clone is its original's, so other voters know only that its disk counts as old.
 func (r *Replica) Copied() bool {
 	v := &r.voice
-	return v.doubt != 0 && v.doubt&blankBit == 0 && !r.host.TrustCopy && v.weigh(r.ID(), v.doubt, 0) != 0
+	return v.doubt != 0 && v.doubt&blankBit == 0 && !r.host.TrustCopy && (r.host.Readdressed || v.hasOtherSeal())
 }
+
+// hasOtherSeal reports whether a doubtful replica's last admission names another disk.
+func (v *voice) hasOtherSeal() bool { return v.weigh(v.r.ID(), v.doubt, 0) != 0 }
 
 // TakesForCopy reports whether this replica's log has admitted another disk than that of a doubtful member.
 func (r *Replica) TakesForCopy(other *Replica) bool {

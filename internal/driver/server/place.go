@@ -15,14 +15,21 @@ import (
 
 // A snapshot of a volume has the same files, with the same times of birth. Only these facts tell it from its original.
 
-const instanceFact = "instance"
+const (
+	instanceFact = "instance"
+	volumeFact   = "volume"
+)
+
+// identifies reports whether some facts are sure to differ for any clone. Only a cloud's ids are: a hypervisor may
+// give a cloned machine its original's UUID, network card and serial numbers.
+func identifies(facts store.Place) bool { return facts[instanceFact] != "" && facts[volumeFact] != "" }
 
 // place returns the facts of the data's volume and machine, given those of the last start.
 func (s *Server) place(ctx context.Context, last store.Place) (store.Place, error) {
 	instance, err := s.instance(ctx, last[instanceFact] != "")
 	return store.Place{
 		instanceFact: instance,
-		"volume":     volumeName(s.config.Dir),
+		volumeFact:   volumeName(s.config.Dir),
 		"dataset":    dataset(s.config.Dir),
 		"card":       networkCard(),
 		"machine":    readFact("/sys/class/dmi/id/product_uuid"), // only root may read it

@@ -10,8 +10,9 @@ import (
 // cluster.Seal, as the store would give it. A *twin* is a copy that runs beside its original. These stories start copies.
 
 const (
-	copiedDisk = "fault: copied disk"
-	cellCopied = "hazard: every machine starts from a copy of an old disk"
+	copiedDisk  = "fault: copied disk"
+	clonedDisks = "fault: clones that only their addresses tell apart"
+	cellCopied  = "hazard: every machine starts from a copy of an old disk"
 )
 
 // copyOf returns another disk with an image's contents.
@@ -37,17 +38,39 @@ func (w *world) copyDisk(m *machine) {
 }
 
 // startAllOnCopies starts every machine from a copy that lacks a write. Nobody is left who knows better, and yet they must serve nothing.
-// When the true disks are back, that was a power loss.
+// When the true disks are back, that was a power loss. Half of the time only their addresses tell the copies from their originals.
 func (s *stage) startAllOnCopies() {
 	s.rest()
-	taken := s.copied(snapshot(s.running()))
+	taken := snapshot(s.running())
 	everyone := func() bool { return slices.Equal(taken.of, s.machinesWhere(func(*machine) bool { return true })) }
 	if !s.overwrite() || !everyone() || !s.withinPromise(harm{restarted: taken.of}) {
 		return
 	}
+	moveBack := func() {}
+	if s.chance(0.5) {
+		s.copied(taken)
+	} else {
+		moveBack = s.moveAnonymously(taken.of)
+	}
 	mend := s.restoreUnheard(taken, cellCopied)
+	moveBack()
 	s.swapDisks(taken)
 	mend()
+}
+
+// moveAnonymously gives each machine the address of another for its next start, and no fact that would tell its disk from a clone.
+func (w *world) moveAnonymously(machines []*machine) (moveBack func()) {
+	w.note(clonedDisks, "%v", machines)
+	addrs := map[*machine]string{}
+	for _, m := range machines {
+		addrs[m], m.anonymous = m.facts.Addr, true
+	}
+	w.rotateAddresses(slices.Clone(machines))
+	return func() {
+		for _, m := range machines {
+			m.facts.Addr, m.anonymous = addrs[m], false
+		}
+	}
 }
 
 // trustCopies gives --trust-copy where the manual asks for it: a shard waits for the vote of a disk whose original is gone.

@@ -66,14 +66,13 @@ func haltLapses(t *testing.T, seed uint64) (lapsed bool) {
 	return lapsed
 }
 
-// Only the planner's word renews a halt, and twins share their ids, so that word may go to the other process.
-// By chance that is rare, so the story loses the word. The originals still run, and their own messages still reach the clones.
-func TestOpenBugTheHaltOfTwoHistoriesLapses(t *testing.T) {
+// Twins share their ids, so the planner's word may go to the other process. By chance that is rare, so the story loses the word.
+// The originals still run, and their own messages still reach the clones.
+func TestTheHaltOfTwoHistoriesOutlastsThePlannersWord(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
+	for seed := range seeds(6) {
 		if haltLapses(t, seed) {
-			t.Skipf("expected to fail (journal/bugs/halt-of-clones-lapses.md): seed %d: the clones serve an old value again", seed)
+			t.Errorf("seed %d: the clones serve an old value again", seed)
 		}
 	}
-	t.Error("the bug no longer shows: make this an ordinary test")
 }

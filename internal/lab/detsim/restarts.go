@@ -103,5 +103,8 @@ func (w *world) startTwin(m *machine) {
 	}
 	w.nemesis.unsealedTwins = w.chance(0.25)
 	defer func() { w.nemesis.unsealedTwins = false }()
-	w.addTwin(m, pick(w, m.image, pick(w, append(m.backups, m.image)...))).hijacks = w.chance(0.5)
+	twin := w.makeTwin(m, pick(w, m.image, pick(w, append(m.backups, m.image)...)))
+	twin.anonymous = w.nemesis.unsealedTwins && w.chance(0.5)
+	w.boot(twin)
+	twin.hijacks = w.chance(0.5)
 }

@@ -46,6 +46,9 @@ def story():
     m.cut(copies)
     for name, copy, at in zip(originals, copies, addresses):
         m.node(copy, *m.place[name], at=at, seeds=",".join(addresses + [m.addresses(originals)]))
+    # At first the copies name an original as their planner, and the operator reaches that one too.
+    listed = lambda: {machine["addr"] for machine in m.status(seeds=",".join(addresses)).get("machines") or []}
+    need(within(30, lambda: listed() == set(addresses)), "the status never comes from the copies")
     elected = within(25, lambda: m.healthy(seeds=",".join(addresses)))
     time.sleep(8)
     m.kill("g0", *originals)
