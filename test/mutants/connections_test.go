@@ -90,7 +90,7 @@ func TestPausedGatewayMutant(t *testing.T) {
 func TestLostCloseMutants(t *testing.T) {
 	t.Parallel()
 	for name, e := range map[string]edit{
-		"a close that is awaited only once":      {"redis/conn/pauses.go", "p.resentBy(2)", "p.resentBy(1)"},
+		"a close that is awaited only once":      {"redis/conn/pauses.go", "p.resendAfter(p.resentBy))", "p.resentBy)"},
 		"a pause that forgets the one before it": {"redis/conn/pauses.go", "began < p.began", "true"},
 	} {
 		t.Run(name, func(t *testing.T) {

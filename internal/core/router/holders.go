@@ -216,7 +216,7 @@ func (r *Router) accuse(c *call, to *peer, q *wire.Request) {
 
 // failure returns the error of a call that ends now.
 func (r *Router) failure(c *call, reason string) *Error {
-	err := &Error{Outcome: ErrNotApplied, Reason: reason, Blame: OnShard, Shard: c.Shard, Full: c.obstacle == full}
+	err := &Error{Outcome: ErrNotApplied, Reason: reason, Blame: OnShard, Shard: c.Shard, Full: c.obstacle == full, Parked: c.obstacle == parked}
 	if c.mayApply() {
 		err.Outcome = ErrUnknown
 	}

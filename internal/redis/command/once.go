@@ -227,6 +227,7 @@ func (o *Once) apply(x *Request, transaction bool, commands []Args, run func() (
 			return err
 		}
 	}
+	grownBefore := x.AddedBytes - x.ExcusedBytes
 	record, err := run()
 	if err != nil || !record {
 		return err
@@ -242,7 +243,13 @@ func (o *Once) apply(x *Request, transaction bool, commands []Args, run func() (
 	if doubts {
 		h.Payload = inDoubt(h.Payload)
 	}
+	added, stored := x.AddedBytes, x.StoredBytes
+	addsNothing := added-x.ExcusedBytes <= grownBefore
 	x.Save(&h)
+	// A gateway cannot do without the token of a write in doubt. So a full machine that would take the write takes its record too.
+	if o.hidden() && addsNothing {
+		x.ExcusedBytes, x.StoredBytes = x.ExcusedBytes+x.AddedBytes-added, stored
+	}
 	if mayMove {
 		err = o.recordPlace(x, &h, x.Out[start:])
 	}

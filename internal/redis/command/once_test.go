@@ -231,3 +231,18 @@ func TestTheRepeatOfATransactionInDoubtSaysSo(t *testing.T) {
 		s.expect("-"+string(command.ErrTokenInDoubt), order...)
 	}
 }
+
+func TestTheRecordOfAGatewaysTokenNeedsRoomOnlyIfItsWriteDoes(t *testing.T) {
+	for i, c := range []struct {
+		words string
+		grows bool
+	}{{"rpop jobs", false}, {"rpop absent", false}, {"rpush jobs another", true}} {
+		s := newShard(t)
+		s.do("rpush", "jobs", "one", "two", strings.Repeat("large", 200))
+		once := command.HiddenOnce(1, uint64(i), s.now)
+		s.Evaluate(s.now, true, command.Body(append(once, command.Words(strings.Fields(c.words)...)...)))
+		if added := s.Last.AddedBytes - s.Last.ExcusedBytes; (added > 0) != c.grows {
+			t.Errorf("%q adds %d bytes", c.words, added)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
 // anyTag is the tag of a write that may change any key, as in router.Call.
@@ -20,6 +22,13 @@ type fence struct {
 	owner  *pipeline
 	// onlyWrites is set if it stands for a subscription that is being made at an exchange. Reads pass that.
 	onlyWrites bool
+	// ofOrphan is set if it stands for a write that has no client any more: see orphans.go. Such a write is to end once it is dropped.
+	ofOrphan bool
+	dropped  atomic.Bool
+	// holdsReader means that a read has waited for it.
+	holdsReader bool
+	// halfClosed means that its client may have gone before it was raised. So it also holds up the scripts that were read before then.
+	halfClosed atomic.Bool
 	tags       []uint64
 	waiters    []*pipeline
 	lifted     atomic.Bool
@@ -88,12 +97,15 @@ type fenceQuery struct {
 	write bool
 	// upTo is the number of the last that was raised before the command was read.
 	upTo uint64
+	// strays means that the command has not declared the tag.
+	strays bool
 }
 
 // latestOn returns the last that was raised of such fences on a tag, and of one that was found before. The caller must hold the lock.
 func (fs *fences) latestOn(tag uint64, q fenceQuery, found *fence) *fence {
 	for f := range fs.byTag[tag] {
-		holdsUp := f.number <= q.upTo && f.owner != q.asker && (q.write || !f.onlyWrites)
+		isAhead := f.number <= q.upTo || (q.strays && f.halfClosed.Load())
+		holdsUp := isAhead && f.owner != q.asker && (q.write || !f.onlyWrites)
 		if holdsUp && (found == nil || f.number > found.number) {
 			found = f
 		}
@@ -121,10 +133,30 @@ func (fs *fences) await(first uint64, others []uint64, q fenceQuery) *fence {
 			f = fs.latestOn(tag, q, f)
 		}
 	}
-	if f != nil && (len(f.waiters) == 0 || f.waiters[len(f.waiters)-1] != q.asker) {
+	if f == nil {
+		return nil
+	}
+	f.holdsReader = f.holdsReader || !q.write
+	if len(f.waiters) == 0 || f.waiters[len(f.waiters)-1] != q.asker {
 		f.waiters = append(f.waiters, q.asker)
 	}
 	return f
+}
+
+// dropOrphansForReader drops all orphans on a tag, if a read waits for one of them.
+func (fs *fences) dropOrphansForReader(tag uint64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	holdsReader := false
+	for f := range fs.byTag[tag] {
+		holdsReader = holdsReader || f.holdsReader
+	}
+	if !holdsReader {
+		return
+	}
+	for f := range fs.byTag[tag] {
+		f.dropped.Store(f.ofOrphan)
+	}
 }
 
 // fenceOps adds the writes among some commands to the connection's fence. That stands until the connection has nothing under way.
@@ -183,13 +215,18 @@ type fenceWait struct {
 	until time.Duration
 }
 
+// mayHaveClosedSince returns the time from which other connections' uses of its tags matter to this one.
+func (p *pipeline) mayHaveClosedSince() time.Duration {
+	if p.sight.unseenSince != 0 {
+		return p.sight.unseenSince
+	}
+	// Its input may yet turn out to have ended just now: see halfclose.go.
+	return max(p.now-FreshFor-kernelTick, p.labels.Load().opened)
+}
+
 // noteFences is for a command that has just been read.
 func (p *pipeline) noteFences(o *op) {
-	s := p.shared
-	since := p.sight.unseenSince
-	if since == 0 { // its input may yet turn out to have ended just now: see halfclose.go
-		since = max(p.now-FreshFor-kernelTick, p.labels.Load().opened)
-	}
+	s, since := p.shared, p.mayHaveClosedSince()
 	s.uses.note(o.hash, p.id, p.now, since) // a fence that this misses is raised later, and its connection then finds the use
 	for _, tag := range o.others {
 		s.uses.note(tag, p.id, p.now, since)
@@ -205,7 +242,7 @@ func (p *pipeline) passesFences(o *op) bool {
 	}
 	waited := o.awaited != nil
 	if !waited || o.awaited.lifted.Load() {
-		o.awaited = p.shared.fences.await(o.hash, o.others, fenceQuery{p, o.write, o.lastFence})
+		o.awaited = p.shared.fences.await(o.hash, o.others, fenceQuery{asker: p, write: o.write, upTo: o.lastFence})
 	}
 	if o.awaited != nil {
 		p.fenceWait.waiting = true
@@ -221,9 +258,16 @@ func (p *pipeline) passesFences(o *op) bool {
 	return true
 }
 
-// mayNotOutwaitFence reports whether a command is a lone write. A fence can outlast its hold, and it must be answered before its client sends it again.
+// mayNotOutwaitFence reports whether a command fails at the end of its hold, though it is still behind a fence.
+// A lone write must be answered before its client sends it again. An orphan's fence can stand for a whole outage, which only a command that may wait does too.
 func (p *pipeline) mayNotOutwaitFence(o *op) bool {
-	return o.write && !o.mayWait && p.company == 1 && o == p.ops.Front() && !p.in.pending()
+	if o != p.ops.Front() {
+		return false
+	}
+	if o.awaited != nil && o.awaited.ofOrphan {
+		return !o.mayWait || p.shared.longestWait != Never
+	}
+	return o.write && !o.mayWait && p.company == 1 && !p.in.pending()
 }
 
 // awaitsBriefly reports whether the commands before one that is behind a fence should wait with it.
@@ -255,10 +299,24 @@ func (p *pipeline) reviewFenceWait() {
 }
 
 // fencesOnUndeclared returns a command's txn.Request.Fenced, for the tags that its scripts come to.
+// Like noteFences, that notes its use of a tag first. So a fence that it misses belongs to a connection which will find the use.
 func (p *pipeline) fencesOnUndeclared(o *op) func(tag uint64) bool {
-	if o.lastFence == 0 {
+	if !o.mayStray() {
 		return nil
 	}
-	q := fenceQuery{p, o.write, o.lastFence}
-	return func(tag uint64) bool { return p.shared.fences.holdsUp(tag, q) }
+	s, since := p.shared, p.mayHaveClosedSince()
+	q := fenceQuery{asker: p, write: o.write, upTo: o.lastFence, strays: true}
+	return func(tag uint64) bool {
+		s.uses.note(tag, p.id, s.Mono(), since)
+		return s.fences.latest.Load() != 0 && s.fences.holdsUp(tag, q)
+	}
+}
+
+// mayStray reports whether a command can come to tags that it does not name.
+func (o *op) mayStray() bool {
+	if o.command == 0 {
+		return false
+	}
+	spec := command.Numbered(o.command)
+	return spec.MayStray() || spec.Name == "exec"
 }

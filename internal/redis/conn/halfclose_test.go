@@ -71,3 +71,25 @@ func TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes(t *testing.T) {
 		})
 	}
 }
+
+// The script is read first, and its connection's close only then, though that had come before.
+func TestAClosedConnectionsFirstWriteDoesNotFollowAScriptThatStraysToItsKey(t *testing.T) {
+	for seed := range uint64(200) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed, Options{})
+			s, other := w.dial(), w.dial()
+			s.ask("ping")
+			s.pauseReader(true)
+			s.send("mset order old total old items old")
+			s.close()
+			other.send("eval return(redis.call('set',ARGV[1],'new')) 0 order")
+			w.run(w.upTo(20 * ms))
+			s.pauseReader(false)
+			w.run(5 * time.Second)
+			if got := other.ask("get order"); got != "$new" {
+				t.Errorf("seed %d: the order is %s", seed, got)
+			}
+			w.finish()
+		})
+	}
+}

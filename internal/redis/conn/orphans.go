@@ -2,6 +2,7 @@ package conn
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (p *pipeline) leaveOrphans(came time.Duration) {
 		if o.doubt == nil { // so that a client which still reads gets UNKNOWN
 			o.doubt = &doubt{failure: errOrphaned, until: Never}
 		}
-		next := &orphan{shared: s, stream: s.coordinator.NewStream(), body: bytes.Clone(o.body), fence: &fence{owner: p}, came: came}
+		next := &orphan{shared: s, stream: s.coordinator.NewStream(), body: bytes.Clone(o.body), fence: &fence{owner: p, ofOrphan: true}, came: came}
 		next.yields = command.Numbered(o.command).Group == "list"
 		next.request = txn.Request{Proto: o.proto, Tag: o.hash, Write: true, Patience: router.Overdue, Holders: o.holders}
 		s.fences.raise(next.fence, []uint64{o.hash})
@@ -74,7 +75,7 @@ func (p *pipeline) leaveOrphans(came time.Duration) {
 func (o *orphan) try() {
 	s := o.shared
 	switch {
-	case s.Mono() >= o.came+command.LateJobLife || s.failsAt.Load() != 0:
+	case s.Mono() >= o.came+command.LateJobLife || s.failsAt.Load() != 0 || o.fence.dropped.Load():
 		o.end()
 	case s.fences.holdsUp(o.request.Tag, fenceQuery{write: true, upTo: o.fence.number - 1}):
 		o.yields = false
@@ -94,7 +95,7 @@ func (o *orphan) awaitShard() {
 		switch {
 		case result.Err != nil:
 			o.stalled = true
-			s.After(orphanRest, o.try)
+			o.tryAgain(result.Err)
 		case o.stalled || s.Mono()-began >= stallTime:
 			o.stalled = false
 			s.After(headStart, o.send)
@@ -117,7 +118,21 @@ func (o *orphan) send() {
 			return
 		}
 		o.request.Holders = router.HoldersIn(err)
-		s.After(orphanRest, o.try)
+		o.tryAgain(err)
+	})
+}
+
+// tryAgain is for a try that has failed. A shard that is full or parked still serves some commands, and an orphan must not keep those from it.
+func (o *orphan) tryAgain(err error) {
+	cause, routed := errors.AsType[*router.Error](err)
+	o.shared.After(orphanRest, func() {
+		switch {
+		case routed && cause.Full:
+			o.fence.dropped.Store(true)
+		case routed && cause.Parked:
+			o.shared.fences.dropOrphansForReader(o.request.Tag)
+		}
+		o.try()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router"
 )
 
 // leaveTwice sends some commands into a stall as Sidekiq 8 does: it gives them 3 s, and tries once more.
@@ -212,4 +213,74 @@ func TestNoWriteOutlivesItsClientWhileWritesLeaveNoTraces(t *testing.T) {
 		}
 		w.finish()
 	})
+}
+
+// refuseWrites has the shards refuse the writes that mention a word.
+func (w *world) refuseWrites(word string, refusal router.Error) {
+	refusal.Outcome, refusal.Blame = router.ErrNotApplied, router.OnShard
+	w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+		if call.Write && strings.Contains(string(call.Body), word) {
+			return router.Result{Err: &refusal}
+		}
+		return apply()
+	}
+}
+
+func TestAnOrphanKeepsNoCommandFromAShardThatWouldServeIt(t *testing.T) {
+	for _, c := range []struct {
+		refused       string
+		refusal       router.Error
+		command, want string
+	}{
+		{"push", router.Error{Full: true}, "rpop queue:a", "$old"},
+		{"", router.Error{Parked: true}, "llen queue:a", "1"},
+		{"", router.Error{Parked: true}, "dbsize", "1"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.dial().ask("lpush queue:a old")
+			w.refuseWrites(c.refused, c.refusal)
+			w.leaveTwice([]string{"lpush queue:a one", "lpush queue:a two"})
+			began := w.Mono()
+			if got := w.dial().ask(c.command); got != c.want || w.Mono()-began > time.Second {
+				t.Errorf("%q got %s after %v", c.command, got, w.Mono()-began)
+			}
+			w.Intercept = nil
+			w.run(5 * time.Second)
+			if jobs := w.dial().ask("lrange queue:a 0 -1"); strings.Contains(jobs, "one") {
+				t.Errorf("an orphan has landed after %q: %s", c.command, jobs)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAnOrphanOutlastsAParkedShardThatNobodyReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.refuseWrites("", router.Error{Parked: true})
+		w.leaveTwice([]string{"lpush queue:a job"})
+		w.run(10 * time.Second)
+		w.Intercept = nil
+		w.run(5 * time.Second)
+		if jobs := w.dial().ask("llen queue:a"); jobs != "1" {
+			t.Errorf("there are %s jobs", jobs)
+		}
+		w.finish()
+	})
+}
+
+func TestAnImpatientCommandDoesNotOutwaitAnOrphan(t *testing.T) {
+	for _, commands := range []string{"llen queue:a", "dbsize", "del queue:a;del queue:a"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.stall(50 * time.Second)
+			w.leaveTwice([]string{"lpush queue:a job"})
+			began := w.Mono()
+			if got := w.dialAs("impatient").ask(strings.Split(commands, ";")...); !strings.HasPrefix(got, "-NOTAPPLIED") || w.Mono()-began > 5*time.Second {
+				t.Errorf("%q got %s after %v", commands, got, w.Mono()-began)
+			}
+			w.finish()
+		})
+	}
 }

@@ -13,26 +13,31 @@ const firstResend, longestResend = time.Second, 2 * time.Minute
 // pause is the last time in which a close could have been lost.
 type pause struct {
 	began, ended time.Duration
-	// trustAt is when that would have shown.
-	trustAt time.Duration
+	// resentBy is when that close would have come again. trustAt allows for the loss of that one too.
+	resentBy, trustAt time.Duration
 }
 
-// resentBy returns when a close has come again, so many times.
-func (p *pause) resentBy(times int) time.Duration {
-	at := p.ended
-	for range times {
-		at += min(at-p.began+firstResend, longestResend)
-	}
-	return at
+// resendAfter returns when a close that was last sent at some time has been sent again.
+func (p *pause) resendAfter(sent time.Duration) time.Duration {
+	return sent + min(sent-p.began+firstResend, longestResend)
 }
 
 // note takes in another. One that may have swallowed what was resent for the last continues that.
 func (p *pause) note(began, now time.Duration) {
-	if began >= min(p.trustAt, p.resentBy(1)) || began < p.began {
+	switch {
+	case began >= min(p.trustAt, p.resentBy) || began < p.began:
 		p.began = began
+		p.resentBy = p.resendAfter(now)
+	case now-p.ended < FreshFor: // it is the last one, seen in another way
+		return
+	default:
+		// Either it has swallowed one resend, which was due by resentBy, or the wait before the last that it has swallowed lay within it.
+		afterOne := p.resendAfter(min(p.resentBy, now))
+		afterSeveral := now + 2*(now-began) + firstResend
+		p.resentBy = min(max(afterOne, afterSeveral), p.resendAfter(now))
 	}
 	p.ended = now
-	p.trustAt = max(p.trustAt, p.resentBy(2))
+	p.trustAt = max(p.trustAt, p.resendAfter(p.resentBy))
 }
 
 func (p *pause) hidesClose(now time.Duration) bool { return now < p.trustAt }

@@ -64,6 +64,9 @@ func (p *pipeline) keptBack() int {
 
 // mayGoUnseen reports whether a command that is fenced would do no harm even if its client had closed.
 func (p *pipeline) mayGoUnseen(o *op) bool {
+	if p.fence != nil && p.isHalfClosed() {
+		p.fence.halfClosed.Store(true) // first, so that a script which comes to its tags is either found here or finds it
+	}
 	used := func(tag uint64) bool { return p.shared.uses.byOthers(tag, p.id, p.sight.unseenSince) }
 	return !o.write || (o.hash != anyTag && o.roamed == nil && !used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
 }
