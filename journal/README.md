@@ -139,6 +139,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A node's share of a request](node-path.md)
 - [From the socket to the step](socket-to-step.md)
 - [One processor until more are needed](waking-threads.md)
+- [When one processor is too few](when-one-processor-is-too-few.md)
 - [A busy gateway, and a calm write](busy-gateway.md)
 - [Why 24 boxes are not four times 6](scaling-out.md)
 - [Ticks, carried polls, and the roofline of an operation](ticks.md)

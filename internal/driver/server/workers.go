@@ -25,7 +25,11 @@ func startWorkers(newEvaluator func() eval.Evaluator, post func(func())) *worker
 		for range lane.Workers() {
 			w.running.Go(func() {
 				for work := range w.queues[lane] {
-					work()
+					if lane > eval.Light {
+						threads.Beside(work)
+					} else {
+						work()
+					}
 				}
 			})
 		}
@@ -35,9 +39,6 @@ func startWorkers(newEvaluator func() eval.Evaluator, post func(func())) *worker
 
 // Go implements eval.Pool.
 func (w *workers) Go(lane eval.Lane, work func(eval.Evaluator), done func()) {
-	if lane > eval.Light {
-		threads.Need()
-	}
 	w.queues[lane] <- func() {
 		e := w.spare.Get().(eval.Evaluator)
 		work(e)
