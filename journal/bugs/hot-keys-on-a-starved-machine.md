@@ -1,24 +1,43 @@
-# Hot transactions through 256 gateways collapse on an overloaded machine (open)
+# Hot transactions through 256 gateways collapsed on slow or busy nodes (open in part)
 
-**Found by** `test/faults/transactions/hot_transactions_many_gateways.py`, at a load of 110 to 190 on 24 cores. It served 0 to 4 a second in three runs of four, where eight clients had got 26 to 120. `d081d96` failed three of three beside it.
-On eight cores of its own it passes.
+**Found by** `hot_transactions_many_gateways`, on an overloaded machine. Eight clients got about 300 orders a second. Offered three times that, the cluster served 0 to 6.
 
-**Cause.** It shows in the simulation too, with syncs of up to 40 ms and frames of up to 20 ms. Of 500 orders in 14 s, one gateway serves all, and 256 serve about 70.
-Each gateway needs a turn, and has about one order for it, so no more are served than there are turns. The queue is then longer than the hold, and most attempts run out of time in it.
-Of the rest, more time out with a lock taken than commit. And a gateway remembers a crowd for only a second, so most orders first come without a ticket, and take a lock that they must give back.
+**Cause.** An earlier reading said that the queue was longer than the hold, and that only a new protocol could help. A trace of every attempt showed that most turns were wasted, in four ways.
 
-**What was tried.** All on one seed, with 256 gateways. The figures are the trains that committed in 14 s.
+| Waste | Fix |
+|---|---|
+| An attempt took its locks with four others ahead. With turns of 100 ms its gateway took that wait for a stalled shard, and gave the turn up | The leader times its turns, and calls a turn near only within 100 ms, or for the next in line |
+| A newcomer without a ticket slipped into one hot shard between two turns, was refused in the other, and gave the lock back | A leader refuses those while its queue is long |
+| A leader keeps a mark waiting for 200 ms, and the gateway called 300 a stall. It then blamed every member, and each went alone | That wait does not count, and a slow round of marks blames nobody |
+| A train ended when its oldest member's hold did, and the rest went to the back. With a backlog that was three times a second | The train keeps its place, takes on newcomers, and refuses only those that are out of time (`txn/wait.go`) |
 
-| Syncs of up to | 8 ms | 20 ms | 40 ms |
-|---|--:|--:|--:|
-| Today | 482 | 164 | 54 |
-| An attempt leaves the queue once it has under six typical rounds left | 476 | 173 | 57 |
-| Or at half of its hold | 450 | 76 | 19 |
-| A crowd is remembered for 30 s | 499 | 149 | 67 |
-| Six rounds and 30 s together | 498 | 179 | 66 |
+A train that has waited for long also stops renewing its marks in shards where it is first, which had been most of its calls.
 
-The last row has up to about a fifth more. With 32 gateways and 40 ms it has a third fewer, 31 against 47. So none was kept.
+**Figures.** Orders served of 500 in the simulation, with frames of up to 20 ms and syncs of up to 40, on two seeds. There are about 140 turns.
 
-**Left to try.** Only fewer turns can help: gateways could hand a hot key's orders to one of them, or the shard could put several gateways' tries in one entry. Either is a new protocol.
+| | 256 gateways | 32 gateways |
+|---|--:|--:|
+| Before | 82, 53 | 76, 62 |
+| Leave the queue with 700 ms left | 14, 18 | 12, 9 |
+| Refuse newcomers without a ticket | 64, 38 | 81, 55 |
+| Near means two ahead | 70, 72 | 185, 193 |
+| One ahead | 86, 95 | 311, 302 |
+| One ahead, and refuse newcomers | 138, 144 | 289, 284 |
+| Near by time, down to none ahead, and refuse newcomers | 64, 76 | 229, 233 |
+| Near by time, down to one, and refuse newcomers | 128, 150 | 297, 300 |
+| **That, and keep the place** | **141, 126** | **351, 354** |
 
-**Test.** `TestOpenBugHotTransactionsCrawlThroughManyGatewaysOnSlowNodes`, which does not depend on the machine's load, and `hot_transactions_many_gateways.py`.
+On real processes the leader's two rules alone served 0.6 a second. Keeping the place made that 68 of a capacity of 310, and not blaming 87 of 263. Those were single runs at a load of about 100.
+On four quiet cores, in turn: 74, 30 and 32 before, and 112 and 167 after, of capacities of 320 to 380.
+
+**Wrong guesses.**
+
+- That the cure was to leave a long queue in time. By itself it made things far worse: more attempts reached the stage in which they stalled.
+- That a train's plan could be made anew in place. An earlier attempt still had calls out, and indexed the new plan by the old one's places, which ended the gateway in one run of five. Each attempt now keeps its own.
+
+**Cost.** In a long queue a request is refused with 400 ms of its hold left. A transaction on other keys of that shard draws a ticket first.
+
+**What is left.** A turn still serves one gateway. Where each has about one order waiting, 256 serve a quarter of what one does. The first seconds of an overload are poor too, while the queue forms.
+Gateways could hand a hot key's orders to one of them, or a shard could put several tries in one entry. Either is a new protocol.
+
+**Tests.** `TestNoTurnAtHotKeysIsWastedOnSlowNodes` had 82, 76 and 75 without the fix. `TestHotOrdersOnAnUnevenNetworkCountRightly` panicked with the shared plan. `TestOpenBugHotTransactionsCrawlThroughManyGatewaysOnSlowNodes` shows what is left.

@@ -21,15 +21,17 @@ const markedKeys = 256
 // enqueue goes on once an attempt has a ticket, and its turn is near in all its shards. So it holds no lock while it waits for long.
 func (a *attempt) enqueue(then func()) {
 	c, ticket, far := a.stream.c, a.step.Ticket, false
+	held := ticket != 0
 	var asks []ask
 	for _, p := range a.plan.parts {
-		if a.visits[p.index].unlogged {
+		if a.visits[p.index].unlogged || a.lapses(p) {
 			continue
 		}
 		a.visits[p.index].marked = true
 		q := a.mark(p, markOf(p))
 		q.take = func(r router.Result) {
 			reply := wire.DecodeStepReply(r.Body)
+			a.visits[p.index].first = reply.Ahead == 0
 			if far = far || reply.Ahead > wire.NearTurn; a.step.Ticket == 0 {
 				ticket, a.ahead = max(ticket, reply.Ticket), max(a.ahead, reply.Ahead)
 				a.visits[p.index].ahead = reply.Ahead
@@ -43,15 +45,25 @@ func (a *attempt) enqueue(then func()) {
 		}
 		asks = append(asks, q)
 	}
+	a.marking = true
 	a.round(asks, func() {
 		a.step.Ticket, a.drewAt = ticket, cmp.Or(a.drewAt, c.mono())
+		a.marking = false
 		a.noteJam()
-		if err := a.obstacle(); err != nil {
+		if far = far && !a.leaveLongQueue(); far && held {
+			a.board(a.sharesMap)
+			a.shed(c.tempo.patience())
+		} else if !far {
+			a.board(a.covers)
+			a.shed(0)
+		}
+		switch err := a.obstacle(); {
+		case a.over:
+		case err != nil:
 			a.giveUp(func() { a.fail(err) })
-		} else if far && !a.leaveLongQueue() {
+		case far:
 			a.enqueue(then)
-		} else {
-			a.board()
+		default:
 			then()
 		}
 	})
@@ -86,15 +98,17 @@ func (a *attempt) covers(j *job) bool {
 			return false
 		}
 	}
-	return j.items[0].mapVersion == a.plan.owners.Version()
+	return a.sharesMap(j)
 }
 
+func (a *attempt) sharesMap(j *job) bool { return j.items[0].mapVersion == a.plan.owners.Version() }
+
 // board has a carrier take on the jobs that have come to wait for it meanwhile.
-func (a *attempt) board() {
+func (a *attempt) board(mayBoard func(*job) bool) {
 	if !a.isCarrier() || len(a.trains) == 0 {
 		return
 	}
-	if t := a.stream.c.yard.couple(a.trains[0], a.covers); t != nil {
+	if t := a.stream.c.yard.couple(a.trains, a.plan.all != nil, mayBoard); t != nil {
 		owners, had := a.plan.owners, len(a.items)
 		if a.takeOn(t); a.plan.all != nil {
 			a.plan.compute(owners, a.items[had:])

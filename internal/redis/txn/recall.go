@@ -199,9 +199,12 @@ func (a *attempt) checkPace() {
 		return
 	}
 	for i, p := range a.plan.parts {
-		if a.visits[i].calls > 0 {
+		if a.visits[i].calls == 0 {
+			continue
+		}
+		c.away.keep(p.shard, c.mono()+awayFor)
+		if !a.marking { // a mark has no part of a request, so none can be the cause
 			a.blame(p.shard)
-			c.away.keep(p.shard, c.mono()+awayFor)
 		}
 	}
 	a.noteJam()

@@ -59,7 +59,7 @@ func TestAResultThatNamesNoTagsMayHaveUsedAny(t *testing.T) {
 	requests := []Request{one("get", k[0]), one("eval", setUndeclared, "2", k[1], k[2], k[0])}
 	items := []*item{newItem(w.cluster.Map(), &requests[0]), newItem(w.cluster.Map(), &requests[1])}
 	j := &job{run: &run{}, items: items, plan: newPlan(w.cluster.Map(), w.cluster.Format(), items)}
-	c := computation{attempt: &attempt{job: j}, result: &command.Computed{Changes: []command.ShardChanges{{}}}}
+	c := computation{attempt: &attempt{job: j, plan: j.plan}, result: &command.Computed{Changes: []command.ShardChanges{{}}}}
 	c.noteStrays()
 	if items[0].undeclared != nil || !slices.Equal(items[1].undeclared, []uint64{cluster.Hash([]byte(k[0]))}) {
 		t.Errorf("the read is said to use %x, and the script %x", items[0].undeclared, items[1].undeclared)

@@ -163,12 +163,14 @@ func (y *yard) next() *train {
 	return nil
 }
 
-// couple returns a train that has waited only for one under way, and now goes with it, or nil.
-func (y *yard) couple(t *train, mayBoard func(*job) bool) *train {
+// couple returns a train that has waited only for the last of a carrier's trains, and now goes with them, or nil.
+// Computed requests can join only a carrier that has some.
+func (y *yard) couple(trains []*train, computed bool, mayBoard func(*job) bool) *train {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	for _, other := range t.behind {
-		if other.ahead == 1 && !other.left && (t.computed || !other.computed) && t.fits(&other.load) &&
+	t, last := trains[0], trains[len(trains)-1]
+	for _, other := range last.behind {
+		if other.ahead == 1 && !other.left && (computed || !other.computed) && t.fits(&other.load) &&
 			!slices.ContainsFunc(other.members, func(j *job) bool { return !mayBoard(j) }) {
 			t.requests, t.size = t.requests+other.requests, t.size+other.size
 			y.letGo(other)

@@ -38,6 +38,8 @@ func (l *Leader) admitsStep(q *request) bool {
 	switch ruling := l.rule(q); {
 	case q.step.Kind.Locks() && l.closing(), l.dividing.bars(q.step):
 		l.shard.hold(q)
+	case ruling.Log != nil && l.locked.turns.Bars(q.step) && !l.tip.Txns.Get(q.step.ID).Prepared():
+		l.queueOrYield(q, nil, false)
 	case ruling.Log != nil && l.locked.turns.Holds(q.step):
 		l.queueOrYield(q, nil, true)
 	case len(ruling.Evaluate) > 0:
@@ -81,7 +83,7 @@ func (l *Leader) enqueue(q *request) {
 		l.locked.stir()
 		l.shard.group.Touch()
 	}
-	if l.locked.turns.Holds(q.step) && l.front.now-q.arrived < HoldFor {
+	if l.locked.turns.Holds(q.step) && l.front.now-q.arrived < wire.TurnWait {
 		l.queueOrYield(q, nil, true)
 	} else {
 		l.answer(q, l.locked.turns.Reply(q.step), 0)
@@ -119,7 +121,7 @@ func (l *Leader) endStepWith(q *request, ruling *txns.Ruling, evaluated []byte) 
 	if ruling.Log != nil {
 		l.logStep(ruling.Log)
 	}
-	if !l.tip.Txns.Get(q.step.ID).Prepared() && l.locked.turns.Leave(q.step.ID) {
+	if l.locked.turns.Note(q.step.ID, l.tip.Txns.Get(q.step.ID).Prepared(), l.front.now) {
 		l.locked.stir()
 		l.shard.group.Touch()
 	}

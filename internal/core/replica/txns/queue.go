@@ -11,6 +11,9 @@ import (
 const (
 	// markLife is how long a mark lasts without a word from its gateway.
 	markLife = 400 * time.Millisecond
+	// nearTime is the longest that a transaction should wait for its turn with locks in other shards.
+	// Its gateway takes a few times that for a stalled shard, and gives the turn up.
+	nearTime = 100 * time.Millisecond
 	// maxMarked bounds the keys in a Queue, where each mark counts as markOverhead more. Past it, transactions go unmarked.
 	maxMarked, markOverhead = 1 << 15, 12
 )
@@ -25,6 +28,8 @@ type Queue struct {
 	marks  []*mark
 	byID   map[wire.TxnID]*mark
 	marked int
+	// turnTime is how long its transactions have lately held their locks.
+	turnTime time.Duration
 }
 
 type turn struct {
@@ -43,6 +48,8 @@ type mark struct {
 	turn
 	keys  []uint64
 	until time.Duration
+	// lockedAt is when it took its locks, or zero.
+	lockedAt time.Duration
 }
 
 func (m *mark) meets(other *mark) bool {
@@ -65,13 +72,17 @@ func (q *Queue) Take(s *wire.Step, now time.Duration) (moved bool) {
 		return q.Leave(s.ID)
 	case m != nil && s.Ticket > m.ticket:
 		q.Leave(s.ID)
-		q.add(&mark{turnOf(s), m.keys, now + markLife})
+		q.add(&mark{turn: turnOf(s), keys: m.keys, until: now + markLife})
+		return true
+	case m != nil && s.Kind == wire.Enqueue && !slices.Equal(s.Keys, m.keys):
+		q.Leave(s.ID)
+		q.add(&mark{turn: m.turn, keys: s.Keys, until: now + markLife})
 		return true
 	case m != nil:
 		m.until = now + markLife
 	case s.Kind == wire.Enqueue:
 		q.drawn++
-		q.add(&mark{turn{cmp.Or(s.Ticket, q.drawn), s.ID}, s.Keys, now + markLife})
+		q.add(&mark{turn: turn{cmp.Or(s.Ticket, q.drawn), s.ID}, keys: s.Keys, until: now + markLife})
 	}
 	return false
 }
@@ -89,6 +100,18 @@ func (q *Queue) add(m *mark) {
 func (q *Queue) placeOf(m *mark) int {
 	at, _ := slices.BinarySearchFunc(q.marks, m.turn, (*mark).compare)
 	return at
+}
+
+// Note takes in whether a transaction holds locks after one of its steps. If it has none, its turn is over, and Note reports whether it had a mark.
+func (q *Queue) Note(id wire.TxnID, locks bool, now time.Duration) (left bool) {
+	switch m := q.byID[id]; {
+	case m == nil:
+	case locks:
+		m.lockedAt = cmp.Or(m.lockedAt, now)
+	case m.lockedAt != 0:
+		q.turnTime += (min(now-m.lockedAt, 2*nearTime) - q.turnTime) / 4
+	}
+	return !locks && q.Leave(id)
 }
 
 // Leave takes a transaction's mark away, and reports whether it had one.
@@ -121,15 +144,31 @@ func (q *Queue) Ahead(id wire.TxnID, most int) (n int) {
 	return n
 }
 
+// distance returns how many come before a transaction if its turn is near, and otherwise one more than wire.NearTurn.
+// The next in line is always near, so that its step is here when the locks end.
+func (q *Queue) distance(id wire.TxnID) int {
+	ahead := q.Ahead(id, wire.NearTurn+1)
+	if ahead > 1 && time.Duration(ahead)*q.turnTime > nearTime {
+		return wire.NearTurn + 1
+	}
+	return ahead
+}
+
+// Bars reports whether a step would take its first locks past a long queue, without a ticket.
+// It could get them in one shard and not in the next, which would waste a turn.
+func (q *Queue) Bars(s *wire.Step) bool {
+	return s.Ticket == 0 && s.Kind.Locks() && len(q.marks) > wire.NearTurn
+}
+
 // Holds reports whether a step must wait for others to have their turn.
 func (q *Queue) Holds(s *wire.Step) bool {
 	if s.Kind == wire.Enqueue {
-		return s.Ticket != 0 && q.Ahead(s.ID, wire.NearTurn+1) > wire.NearTurn
+		return s.Ticket != 0 && q.distance(s.ID) > wire.NearTurn
 	}
 	return s.Kind.Locks() && q.Ahead(s.ID, 1) > 0
 }
 
 // Reply encodes the answer to an Enqueue.
 func (q *Queue) Reply(s *wire.Step) []byte {
-	return (&wire.StepReply{Outcome: wire.StepDone, Ticket: q.drawn, Ahead: q.Ahead(s.ID, wire.NearTurn+1)}).Append(nil)
+	return (&wire.StepReply{Outcome: wire.StepDone, Ticket: q.drawn, Ahead: q.distance(s.ID)}).Append(nil)
 }
