@@ -329,7 +329,7 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	t.Log("a moment under load is restored")
 	c.restoreMoney(underLoad)
 	second.awaitSame(c)
-	second.checkSame(c)
+	second.checkSame(c, "--accept-data-loss") // since it follows
 
 	t.Log("a recovery makes a gap, and a base makes up for it")
 	c.awaitHealth()
@@ -352,7 +352,7 @@ func TestTheFeedThroughSplitsWavesAndRecoveries(t *testing.T) {
 	c.ends(c.operate("status"), 0, "The last gap is in segment")
 
 	second.awaitSame(c)
-	second.checkSame(c)
+	second.checkSame(c, "--accept-data-loss") // since it follows
 
 	t.Log("pruning leaves the feed to a new shipper, and not to an old reader")
 	for _, shipper := range shippers {

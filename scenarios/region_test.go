@@ -47,9 +47,9 @@ func (c *fedCluster) getStale(key string) *redis.StringCmd {
 }
 
 // contents returns all that a backup has, but for what expires at once, and for the gateways' own tokens.
-func (c *fedCluster) contents() feedtest.Contents {
+func (c *fedCluster) contents(flags ...string) feedtest.Contents {
 	dir := filepath.Join(c.TempDir(), "backup")
-	c.ends(c.operate("backup", "--to", dir), 0, "Backed up")
+	c.ends(c.operate(append([]string{"backup", "--to", dir}, flags...)...), 0, "Backed up")
 	m, err := backup.ReadManifest(c.Context(), backup.Dir(dir), backup.Options{})
 	c.must(err)
 	all, err := c.loadBase(m, backup.Dir(dir)).Contents()
@@ -60,9 +60,10 @@ func (c *fedCluster) contents() feedtest.Contents {
 	return all
 }
 
-func (c *fedCluster) checkSame(source *fedCluster) {
+// checkSame backs the cluster up with some flags.
+func (c *fedCluster) checkSame(source *fedCluster, flags ...string) {
 	c.Helper()
-	got, want := c.contents(), source.contents()
+	got, want := c.contents(flags...), source.contents()
 	differences := got.Differences(want, 1000)
 	if differences != nil || len(got) != len(want) {
 		c.Fatalf("the clusters have %d and %d keys, with %d differences:\n%s", len(got), len(want), len(differences), strings.Join(differences[:min(len(differences), 5)], "\n"))

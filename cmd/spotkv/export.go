@@ -13,7 +13,7 @@ import (
 type exportCommand struct {
 	To             string `placeholder:"FILE.rdb" help:"The file to write, or s3://BUCKET/NAME. It must not exist."`
 	For            string `default:"valkey" enum:"valkey,valkey-9.1,redis" help:"What will load the file: valkey, valkey-9.1 for that or later, or redis. It matters only if fields of hashes expire, and for rare streams."`
-	AcceptDataLoss bool   `help:"Export without the keys that 'recover' gave up."`
+	AcceptDataLoss bool   `help:"Export without the keys that 'recover' gave up, or from a cluster that follows another store."`
 	outflowFlags
 	copyFlags
 	s3WriteFlags
@@ -35,6 +35,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return c.showing(ctx, nil, func(o backup.Options) error {
 			dialect, newValkey := strings.CutSuffix(c.For, "-9.1")
 			o.WithoutLost, o.NewValkey = c.AcceptDataLoss, newValkey
+			o.WhileFollowing = c.AcceptDataLoss
 			contents, err := backup.Export(ctx, source, to, rdb.Dialect(dialect), o)
 			if err == nil {
 				fmt.Printf("Exported %s to %s.\n", describeKeys(contents), c.To)

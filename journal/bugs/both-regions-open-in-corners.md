@@ -16,3 +16,8 @@ A cluster that has outlived a forced end by `--unfollow`, and has since lost eve
 
 **What is left.** A second follower on a copy, beside one that reads the place itself, is not seen. Nor is a cut-over that is pointed at a copy within five minutes of its follower's last note.
 The recreated cluster takes writes from `recover` until a shipper or `backup --cut-over` runs there, as any region does that was only cut off.
+
+## A second feed hid the first one's end
+
+A model tester found a fourth. A shipper or a live export with a new place, on a cluster that had been cut over, sealed an end of its own over the first. `--abandon` then asked only the new place, and opened the cluster.
+The record now keeps every feed's end, and each must be called off. `TestALaterFeedDoesNotHideAnEndThatWasTakenOver`, `second_feed_lets_abandon_open_both` and `second_feed_hides_a_call_off` show it.

@@ -65,7 +65,7 @@ def expect_same(fleet, masters):
     time.sleep(SHORT_MS / 1000 + 1)
     folder = tempfile.mkdtemp(dir=fleet.dir)
     dialect = "valkey" if masters[0].info("valkey_version") else "redis"
-    done = fleet.command("export", "--to", os.path.join(folder, "dump.rdb"), "--rate-mb", 0, "--for", dialect)
+    done = fleet.command("export", "--to", os.path.join(folder, "dump.rdb"), "--rate-mb", 0, "--for", dialect, "--accept-data-loss")
     need(done.returncode == 0, f"the export failed: {done.stderr}")
     judge = Server(fleet, folder=folder)
     ours, theirs = judge.digests(), {key: d for master in masters for key, d in master.digests().items()}

@@ -23,6 +23,8 @@ type Change struct {
 	// Lead is how far Date and the records' dates are ahead of the shard's running time. HasLead is false below cluster format 9.
 	Lead    cluster.Millis
 	HasLead bool
+	// Followed means that a follower has made it. It may be only one shard's share of its source's transaction. It needs cluster format 9.
+	Followed bool
 	// Part is nil unless the request was a transaction across shards.
 	Part *Part
 	// Records are from AppendRecord. A part of a transaction that only read has none.
@@ -49,10 +51,11 @@ type Mark struct {
 // Mark returns the change's.
 func (c *Change) Mark() Mark { return Mark{Number: c.Number, Sum: c.Index<<42 ^ uint64(c.Date)} }
 
-// These flags say what a change's header has beside its numbers.
+// These flags say what a change's header has beside its numbers, and whether it is Followed.
 const (
 	withPart = 1 << iota
 	withLead
+	followed
 )
 
 // Append encodes the change.
@@ -62,7 +65,7 @@ func (c *Change) Append(dst []byte) []byte {
 
 // AppendHeader encodes all of a change but its records, which have some length and must follow.
 func (c *Change) AppendHeader(dst []byte, recordsLen int) []byte {
-	flags := withPart*codec.Flag(c.Part != nil) | withLead*codec.Flag(c.HasLead)
+	flags := withPart*codec.Flag(c.Part != nil) | withLead*codec.Flag(c.HasLead) | followed*codec.Flag(c.Followed)
 	dst = codec.AppendUints(dst, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), flags)
 	if c.HasLead {
 		dst = codec.AppendUints(dst, codec.Signed(int64(c.Lead)))
@@ -91,7 +94,7 @@ func WithoutLead(start []byte) []byte {
 		return start
 	}
 	r.Int()
-	header := codec.AppendUints(nil, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), flags&^withLead)
+	header := codec.AppendUints(nil, uint64(c.Shard), c.Number, c.Index, uint64(c.Date), flags&withPart)
 	return append(header, r.Take(uint64(r.Len()))...)
 }
 
@@ -103,9 +106,10 @@ func readNumbers(r *codec.Reader) Change {
 func Read(r *codec.Reader) Change {
 	c := readNumbers(r)
 	flags := r.Uint()
-	if flags > withPart|withLead {
+	if flags > withPart|withLead|followed {
 		r.Fail()
 	}
+	c.Followed = flags&followed != 0
 	if flags&withLead != 0 {
 		c.Lead, c.HasLead = cluster.Millis(r.Int()), true
 	}

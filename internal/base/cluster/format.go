@@ -32,6 +32,7 @@ const Format8 Format = 8
 //
 //   - a planner's retirement of a machine
 //   - the lead in a change of the feed, the reads of a shard's clock and last revival, and a segment's leads, serial and marks
+//   - the flag of a change that a follower has made
 //   - the row with the hashes that a recovered shard has lost, and the command _regained
 //   - the marks between the requests of a share, and the whole values that a transaction then stages for the feed
 //   - a gateway's token on a request that names no key, and the dropping of the reply in a token's record

@@ -58,6 +58,8 @@ func Write(ctx context.Context, from Source, to Storage, resume bool, o Options)
 	switch {
 	case errors.Is(err, errRebuilt):
 		return nil, fmt.Errorf("%w\nThis backup cannot be completed. Restore what was lost from an earlier one, and then take a new one, without --resume", err)
+	case errors.Is(err, errFollowing):
+		return nil, fmt.Errorf("%w\nBack up that store, or this cluster after its cut-over. For one backup all the same, pass --accept-data-loss", err)
 	case errors.Is(err, errNotRefilled):
 		return nil, err
 	case errors.Is(err, ErrPartial):
@@ -144,6 +146,8 @@ func (m *Manifest) fill(ctx context.Context, from copier, to Storage, o *Options
 		}
 		file, failure := from.storeShard(ctx, to, filing{Shard: shard, Bases: m.bases[shard], run: func() string { return try.nextRun(m.ID) }}, o)
 		switch {
+		case file.Following && !o.WhileFollowing:
+			return Contents{}, errFollowing
 		case failure == nil:
 		case errors.Is(failure, errBornLate):
 			return Contents{}, errLeftOut

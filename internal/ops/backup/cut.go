@@ -46,7 +46,7 @@ func (o *Options) atOneCut(ctx context.Context, from Source, cut *Cut, resumable
 		r.begin(ctx, cut)
 		err = copyAll(r)
 		lost := errors.Is(err, errCutLost)
-		if err == nil || lost || !resumable || errors.Is(err, errNotRefilled) {
+		if err == nil || lost || !resumable || errors.Is(err, errNotRefilled) || errors.Is(err, errFollowing) {
 			r.dismiss(ctx)
 		}
 		if r.close(); !lost {

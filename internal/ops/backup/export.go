@@ -53,6 +53,8 @@ func (o *Options) export(ctx context.Context, spec cluster.Spec, from copier, to
 			case c.Emptied && !o.WithoutLost:
 				return Contents{}, fmt.Errorf("shard %d lacks keys that `spotkv recover` gave up: restore them from a backup first. "+
 					"If they have come back another way, or to do without them, pass --accept-data-loss", shard)
+			case c.Following && !o.WhileFollowing:
+				return Contents{}, fmt.Errorf("%w. To export it all the same, pass --accept-data-loss", errFollowing)
 			case w.streams.Age == rdb.TightAge && d == rdb.Valkey && !o.NewValkey:
 				return Contents{}, errors.New(tightWord + ", which Valkey 9.0 would load and misread: delete that entry, or pass --for valkey-9.1")
 			}

@@ -32,6 +32,8 @@ const (
 type Options struct {
 	// WithoutLost lets an export lack the keys of recreated shards. NewValkey says that no Valkey before 9.1 will load it.
 	WithoutLost, NewValkey bool
+	// WhileFollowing lets a backup or an export be of a cluster that follows another store.
+	WhileFollowing bool
 	// Parallel is how many shards are under way at once, at least one.
 	Parallel int
 	// Rate bounds the bytes a second to or from the cluster. Zero is no bound.

@@ -77,6 +77,8 @@ type encoder interface {
 	add(*command.Entry) error
 }
 
+var errFollowing = errors.New("the cluster follows another store, so a copy of it may have halves of transactions, or lack keys that are still being loaded")
+
 // Copied says what a copy of a shard holds.
 type Copied struct {
 	// Index is the position in the shard's log at which it was copied.
@@ -94,6 +96,8 @@ type Copied struct {
 	// Lost has their hashes, in the form of Hashes. Release 0.10 leaves it out.
 	Emptied bool   `json:"emptied,omitempty"`
 	Lost    string `json:"lost,omitempty"`
+	// Following means that it was taking another store's changes, which reach the shards one by one.
+	Following bool `json:"following,omitempty"`
 	// Events is its notify-keyspace-events.
 	Events command.EventKinds `json:"events,omitempty"`
 	Contents
@@ -311,6 +315,7 @@ func (at moment) encode(from *received, w encoder, j judge) (c Copied, err error
 	if from.state.Config.Recreated() {
 		c.noteAwaited(settled, at.Spec.Hashes(at.Request.Shard, c.Depth))
 	}
+	c.Following = command.FollowStageIn(settled, span) == command.Following
 	exporter := &command.Exporter{Rows: settled, Lead: at.Lead, Emit: func(e *command.Entry) error {
 		c.add(contentsOf(e))
 		return local(w.add(e))

@@ -149,7 +149,11 @@ func (m *Moment) Write(ctx context.Context, to Storage, o Options) (_ *Manifest,
 		return nil, 0, err
 	}
 	defer records.Close()
-	made, err := m.write(ctx, to, "until", &o, func(ctx context.Context, shard cluster.ShardID, emit func(*command.Entry) error) error {
+	purpose := "until"
+	if m.whole { // a later segment may have more of the same moment
+		purpose = fmt.Sprint("latest-", requests)
+	}
+	made, err := m.write(ctx, to, purpose, &o, func(ctx context.Context, shard cluster.ShardID, emit func(*command.Entry) error) error {
 		replay, err := m.replayShard(ctx, shard, records, &o)
 		if err != nil {
 			return err
@@ -195,9 +199,6 @@ type shardExport func(ctx context.Context, shard cluster.ShardID, emit func(*com
 func (m *Moment) write(ctx context.Context, to Storage, purpose string, o *Options, export shardExport) (*Manifest, error) {
 	made := *m.Base
 	made.ID, made.Started, made.Finished = fmt.Sprintf("%s-%s-%d", m.Base.ID, purpose, m.date()), m.Time, m.Time
-	if m.whole {
-		made.ID += fmt.Sprint("-", m.last.Number)
-	}
 	made.Shards = slices.Clone(m.Base.Shards)
 	err := o.eachShard(ctx, "replayed", made.shardIDs(), func(ctx context.Context, shard cluster.ShardID, _ adder) (Contents, error) {
 		at := m.Base.placeOf(shard)
@@ -225,6 +226,7 @@ func (m *Moment) write(ctx context.Context, to Storage, purpose string, o *Optio
 // replayShard returns one of the base's shards with its records applied.
 func (m *Moment) replayShard(ctx context.Context, shard cluster.ShardID, records *shardSpool, o *Options) (*command.Replay, error) {
 	replay := command.NewReplay()
+	replay.Seen = m.date() + m.last.Leads.StepTo(m.last.Leads.Lenient(), shard)
 	add := func(e command.Entry) error { return errors.Join(ctx.Err(), replay.Add(&e)) }
 	err := o.read(ctx, m.Folder, m.Base.part(shard), m.Base.Redating(m.last.Leads.Lenient(), add))
 	if err != nil {
@@ -251,6 +253,8 @@ type cutter struct {
 	// undo may be nil. For its sake the cutter reads on, and past means that the rest of the feed is after the moment.
 	undo *undoing
 	past bool
+	// followed and own are the dates of the latest steps that it has taken from a follower, and from the cluster while that was open.
+	followed, own cluster.Millis
 }
 
 type recordKey struct {
@@ -278,6 +282,9 @@ func (c *cutter) readFeed(ctx context.Context, o *Options) error {
 			return err
 		}
 		c.past = c.past || next == c.last.Number || (!c.whole && stretch.Through > c.date())
+	}
+	if c.followed > c.own {
+		return fmt.Errorf("%w\nThat was so until %s or later. Restore from that store's feed, or name a time after this cluster's first own write", errFollowing, feed.Date(c.followed))
 	}
 	return c.records.flush()
 }
@@ -320,6 +327,11 @@ func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
 		return fmt.Errorf("a transaction lacks a part, which is in a gap. Name %s or an earlier time", feed.Date(step.Date()-1))
 	}
 	c.requests++
+	if step[0].Followed {
+		c.followed = max(c.followed, step.Date())
+	} else if slices.ContainsFunc(records, isOfKey) {
+		c.own = max(c.own, step.Date())
+	}
 	for i := range records {
 		if records[i].Kind == change.Lost { // its gap is in other hashes, or the moment has been refused
 			continue
@@ -330,6 +342,9 @@ func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
 	}
 	return nil
 }
+
+// isOfKey reports whether a record is of no token or script. Only a follower changes keys in a shard that is shut.
+func isOfKey(r change.Record) bool { return (&command.Entry{Kind: command.EntryKind(r.Type)}).IsKey() }
 
 func (c *cutter) leaveOut(step feed.Step, records []change.Record) {
 	if c.undo != nil && c.undo.precedes(step) {

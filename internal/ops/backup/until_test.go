@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
 )
 
 // history is a place with a feed, whose dates are in seconds from the start of the test.
@@ -116,6 +118,71 @@ func TestAMomentHasTheRequestsUpToIt(t *testing.T) {
 	must(t, os.Remove(filepath.Join(string(h.place), feed.Name(2))))
 	if got := h.at(h.time(160), testOptions); strings.HasPrefix(got, "[") {
 		t.Errorf("without a segment it gives %q", got)
+	}
+}
+
+// A restore goes on from an interrupted one only if their backups have one id.
+func TestTheLatestMomentKeepsItsIDUntilItHasMore(t *testing.T) {
+	h := newHistory(t)
+	idAfter := func(steps ...feed.Step) string {
+		h.ship(200, nil, steps...)
+		moment, err := LatestMoment(t.Context(), h.place, testOptions)
+		must(t, err)
+		m, _, err := moment.Write(t.Context(), Dir(t.TempDir()), testOptions)
+		must(t, err)
+		return m.ID
+	}
+	first := idAfter(feed.Step{h.set(110, "a=1")})
+	same, more := idAfter(feed.Step{h.set(210, "a=2")}), idAfter(feed.Step{h.set(199, "b=1")})
+	if same != first || more == first {
+		t.Errorf("the id %s has become %s with a later write, and %s with an earlier one", first, same, more)
+	}
+}
+
+func TestNoMomentLiesAmongAFollowersChanges(t *testing.T) {
+	h := newHistory(t)
+	followed := func(second int, assignment string) feed.Step {
+		c := h.set(second, assignment)
+		c.Followed = true
+		return feed.Step{c}
+	}
+	h.ship(200, nil, followed(110, "a=-5"), followed(120, "b=5"), feed.Step{h.set(130, "c=1")})
+	h.want(map[int]string{100: "[a=0 b=0]", 115: "the cluster follows another store", 130: "[a=-5 b=5 c=1]"})
+}
+
+func TestAClusterThatFollowsIsNotBackedUp(t *testing.T) {
+	following := copyFunc(func(_ context.Context, _ cluster.ShardID, w encoder) (Copied, error) {
+		return Copied{Following: true}, w.begin()
+	})
+	to := Dir(t.TempDir())
+	if err := newManifest(sampleSpec).fill(t.Context(), following, to, &testOptions); !errors.Is(err, errFollowing) {
+		t.Errorf("the backup ends with %v", err)
+	}
+	if _, err := ReadManifest(t.Context(), to, testOptions); err == nil {
+		t.Error("it has left a manifest")
+	}
+}
+
+func TestARestoredConsumerWasLastSeenByTheMoment(t *testing.T) {
+	h := newHistory(t)
+	shard := commandtest.NewShard(cluster.AllHashes)
+	var steps []feed.Step
+	shard.Fed = func(records []byte) {
+		steps = append(steps, feed.Step{{Index: 2, Date: h.date(110), Records: slices.Clone(records)}})
+	}
+	for _, line := range []string{"xadd jobs * job " + strings.Repeat("x", 5000), "xgroup create jobs workers 0", "xreadgroup group workers dead streams jobs >"} {
+		shard.Evaluate(h.date(110), true, command.Body(strings.Fields(line)))
+	}
+	h.ship(200, nil, steps...)
+	moment, err := FindMoment(t.Context(), h.place, h.time(120), testOptions)
+	must(t, err)
+	to, restored := Dir(t.TempDir()), command.NewReplay()
+	m, _, err := moment.Write(t.Context(), to, testOptions)
+	must(t, err)
+	must(t, EachEntry(t.Context(), to, m, 0, testOptions, func(e command.Entry) error { return restored.Add(&e) }, func(int) error { return nil }))
+	reply, err := restored.Run(0, command.Words("xinfo", "stream", "jobs", "full"))
+	if err != nil || !strings.Contains(string(reply), fmt.Sprintf("seen-time\r\n:%d\r\n", h.date(120))) {
+		t.Errorf("the stream ends with %q, %v", reply[max(len(reply)-200, 0):], err)
 	}
 }
 

@@ -147,7 +147,9 @@ func (t *Target) Seal(ctx context.Context, job uint64, end feed.Ending) error {
 		if held.End != nil && held.End.Feed == end.Feed && (held.End.Forced || (held.End.Segment > end.Segment && !end.Forced)) {
 			return nil // this shipper is late, and will find its segment taken
 		}
-		sealed, err = held.replaceRecord(ctx, record{End: &end})
+		// A retired cluster may be given another feed. The store that has taken over from an earlier one still bars a call-off.
+		others := slices.DeleteFunc(held.ends(), func(other feed.Ending) bool { return other.Feed == end.Feed })
+		sealed, err = held.replaceRecord(ctx, record{End: &end, Earlier: others})
 	}
 	if errors.Is(err, errOvertaken) {
 		return feed.ErrCalledOff
@@ -155,8 +157,16 @@ func (t *Target) Seal(ctx context.Context, job uint64, end feed.Ending) error {
 	return err
 }
 
-// CallOff lets a retired cluster take writes again. If a shipper has sealed the feed's end, it first calls recall,
-// which must keep the other store shut, or fail. It returns that end, or nil if the feed goes on.
+// ends returns all that have been sealed, the earliest first.
+func (r *record) ends() []feed.Ending {
+	if r.End == nil {
+		return nil
+	}
+	return append(slices.Clone(r.Earlier), *r.End)
+}
+
+// CallOff lets a retired cluster take writes again. For each end that a shipper has sealed it first calls recall,
+// which must keep the other store shut, or fail. It returns the last such end, or nil if the feed goes on.
 func (t *Target) CallOff(ctx context.Context, recall func(*feed.Ending) error) (*feed.Ending, error) {
 	pacts, err := t.pacts(ctx)
 	if err != nil {
@@ -164,12 +174,12 @@ func (t *Target) CallOff(ctx context.Context, recall func(*feed.Ending) error) (
 	}
 	held, err := t.holdRecord(ctx, latestJob(pacts))
 	for err == nil && !held.CalledOff {
-		if held.End != nil {
-			err = recall(held.End)
+		for _, end := range held.ends() {
+			if err := recall(&end); err != nil {
+				return nil, err
+			}
 		}
-		if err == nil {
-			_, err = held.replaceRecord(ctx, record{End: held.End, CalledOff: true})
-		}
+		_, err = held.replaceRecord(ctx, record{End: held.End, CalledOff: true})
 	}
 	if err != nil {
 		return nil, err

@@ -74,6 +74,21 @@ func TestAnEndIsSealedOnlyBeforeItsRetirementIsCalledOff(t *testing.T) {
 	b.want("incr n", ":2")
 }
 
+func TestALaterFeedDoesNotHideAnEndThatWasTakenOver(t *testing.T) {
+	b, ctx := newBench(t, 2), t.Context()
+	job := b.retire()
+	must(t, b.Seal(ctx, job, feed.Ending{Feed: 1, Segment: 7}))
+	must(t, b.Seal(ctx, job, feed.Ending{Feed: 2, Segment: 3}))
+	_, err := b.CallOff(ctx, func(end *feed.Ending) error {
+		if end.Feed == 1 {
+			return feed.ErrTakenOver
+		}
+		return nil
+	})
+	wantError(t, err, "taken over")
+	b.want("incr n", "-READONLY")
+}
+
 func TestARetiredClusterFollowsOnlyOnceItsChangesAreShipped(t *testing.T) {
 	b := newBench(t, 1)
 	b.shards.Shard(0).Fed = func([]byte) {}

@@ -27,9 +27,10 @@ type record struct {
 	// Recoveries are the shards' from before the keys were compared.
 	Recoveries []int64
 
-	// End and CalledOff are for a job that has retired the cluster (retire.go).
-	End       *feed.Ending `cbor:",omitempty"`
-	CalledOff bool         `cbor:",omitempty"`
+	// The rest is for a job that has retired the cluster (retire.go). End is that of its last feed, and Earlier has those of any others.
+	End       *feed.Ending  `cbor:",omitempty"`
+	Earlier   []feed.Ending `cbor:",omitempty"`
+	CalledOff bool          `cbor:",omitempty"`
 }
 
 // tally stays the same only while a server takes no write.

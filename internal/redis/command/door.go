@@ -5,6 +5,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/codec"
+	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -87,9 +88,24 @@ func (x *Request) refusesReads(spec *Spec) bool {
 	return !x.staleReads && !isCheck && x.Format >= cluster.Format9
 }
 
-// followStage reads the shard's own from its ingest.Pact, which begins with two other numbers.
+// followStage returns the shard's own.
 func (x *Request) followStage() Stage {
-	row, _ := x.GetRow(keyspace.AppendRowKey(nil, keyspace.RowHash(x.Span.Lo), keyspace.StagedRows, keyspace.PactName))
+	row, _ := x.GetRow(pactKey(x.Span))
+	return stageOf(row)
+}
+
+// FollowStageIn returns that of a shard's rows.
+func FollowStageIn(shard rows.Reader, span rows.Span) Stage {
+	row, _ := shard.Get(pactKey(span))
+	return stageOf(row)
+}
+
+func pactKey(shard rows.Span) []byte {
+	return keyspace.AppendRowKey(nil, keyspace.RowHash(shard.Lo), keyspace.StagedRows, keyspace.PactName)
+}
+
+// stageOf reads the row of an ingest.Pact, which begins with two other numbers.
+func stageOf(row []byte) Stage {
 	pact, _ := keyspace.DecodeRecord(row)
 	r := codec.NewReader(pact.Payload)
 	_, _ = r.Uint(), r.Uint()

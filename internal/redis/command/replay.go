@@ -8,6 +8,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 	"github.com/spotkv/spotkv/internal/redis/keyspace"
+	"github.com/spotkv/spotkv/internal/redis/rdb"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
 
@@ -16,6 +17,9 @@ const replayTime cluster.Millis = 1 << 44
 
 // Replay is keys, tokens and scripts in memory, to which a backup's entries and the feed's records are applied. Nothing in it expires.
 type Replay struct {
+	// Seen, unless it is zero, is when a stream's consumer counts as last seen if a record has edited it. No record says that.
+	Seen cluster.Millis
+
 	evaluator *Evaluator
 	rows      rows.Overlay
 	call      eval.Call
@@ -77,7 +81,26 @@ func (r *Replay) apply(record *change.Record) error {
 
 // Export gives all that it holds, in the order of a backup. Emit must not keep the entry.
 func (r *Replay) Export(emit func(*Entry) error) error {
-	return ExportRows(&r.rows, cluster.AllHashes.Span(), emit)
+	return ExportRows(&r.rows, cluster.AllHashes.Span(), func(e *Entry) error {
+		for i := 1; i < len(e.Values) && e.Kind == StreamEntry && r.Seen != 0; i += 2 {
+			e.Values[i] = r.dateConsumer(e.Values[i])
+		}
+		return emit(e)
+	})
+}
+
+// dateConsumer takes a stream item's numbers, and puts Seen in place of the replay's own time.
+func (r *Replay) dateConsumer(numbers []byte) []byte {
+	it, _ := rdb.StreamItemOf(rdb.Member{Value: numbers})
+	if it.Kind != rdb.StreamConsumer {
+		return numbers
+	}
+	for _, at := range []*int64{&it.Time, &it.Active} {
+		if *at == int64(replayTime) {
+			*at = int64(r.Seen)
+		}
+	}
+	return it.Member().Value
 }
 
 // ExportRows gives the entries of some rows, whose expiries it takes for dates.

@@ -33,6 +33,8 @@ type gatheredChange struct {
 	owner []byte
 	// lead is the one by which the records have their dates.
 	lead cluster.Millis
+	// followed is as in change.Change.
+	followed bool
 }
 
 // noteCaptured follows addChanges.
@@ -49,7 +51,8 @@ func (l *Leader) noteCaptured(call *eval.Call) {
 	case len(captured.Records) == 0:
 		return
 	}
-	l.feeding.gathered = append(l.feeding.gathered, gatheredChange{Captured: captured, owner: call.Owner, lead: call.Lead})
+	gathered := gatheredChange{Captured: captured, owner: call.Owner, lead: call.Lead, followed: call.Operator && call.Shut}
+	l.feeding.gathered = append(l.feeding.gathered, gathered)
 	l.batchBytes += len(captured.Records)
 }
 
@@ -125,6 +128,7 @@ func (l *Leader) appendChange(g *gatheredChange, set []rows.Change) {
 		Shard: l.shard.id, Number: f.Offset + f.Last + 1, Index: l.last + 1, Part: g.part,
 		Date: l.front.time - l.shard.trails() + g.lead, Lead: g.lead, HasLead: l.front.host.ClusterFormat() >= cluster.Format9,
 	}
+	c.Followed = g.followed && c.HasLead
 	var room [96]byte
 	header := c.AppendHeader(codec.AppendUints(room[:0], uint64(f.Total)), g.Len())
 	l.tip.addFeedRow(len(header) + g.Len())

@@ -65,6 +65,7 @@ func (s *Sequencer) SetClock(cell cluster.CellID, reading clock.Reading, asked t
 		s.gaps[i].Until += max(step, 0)
 	}
 	c.Reading, c.asked = reading, asked
+	s.heardAt = max(s.heardAt, asked)
 	c.epochs = c.epochs.With(reading)
 }
 

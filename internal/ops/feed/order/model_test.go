@@ -407,6 +407,39 @@ func TestASilentShardHoldsOthersUpOnlyForThePatience(t *testing.T) {
 	}
 }
 
+func TestAShipperThatIsCutOffMakesNoGap(t *testing.T) {
+	m := newModel(t, 2)
+	txn, silent := m.halfCommitted()
+	round := func(answers func(cluster.ShardID) bool) {
+		m.now += 1000
+		m.sequencer.Poll()
+		for _, ask := range m.sequencer.Asks(m.mono()) {
+			if answers(ask.Shard) {
+				m.asks = append(m.asks, ask)
+				m.answer()
+			} else {
+				m.sequencer.Failed(&ask, m.mono())
+			}
+		}
+		m.cut(false)
+	}
+	othersAnswer := func(id cluster.ShardID) bool { return id != silent.id }
+	round(othersAnswer)
+	for range 100 {
+		round(func(cluster.ShardID) bool { return false })
+	}
+	if !m.sequencer.CutOff(m.mono()) {
+		t.Error("it does not make way for a spare")
+	}
+	round(othersAnswer)
+	round(othersAnswer)
+	m.advance(txn)
+	m.drain()
+	if m.seenVersion != m.version || len(m.gaps) != 0 || m.sequencer.CutOff(m.mono()) {
+		t.Fatalf("once it is back, the changes are %v of %v, and the gaps %v", m.seenVersion, m.version, m.gaps)
+	}
+}
+
 // rewind takes a shard back to before its last changes, which have been shipped, and gives it so many others.
 func (m *model) rewind(s *modelShard, others int) {
 	image := *s

@@ -29,6 +29,8 @@ const (
 	// Patience is how long a transaction waits for its part in a shard that does not answer. It is then released
 	// without that, behind a gap, since it holds up all later changes of its other shards.
 	Patience = 30 * time.Second
+	// cutOffAfter is how long the whole cluster may be silent before the shipper makes way for a spare. It is several rounds.
+	cutOffAfter = 3 * time.Second
 	// maxAsks bounds the fetches under way, and maxCatchingUp those among them that are known to bring a full page.
 	maxAsks, maxCatchingUp = 2048, 128
 	// shardBytes of changes that wait in a shard's queue keep it from being asked for more, unless another shard waits for it.
@@ -62,6 +64,8 @@ type Sequencer struct {
 	budget int
 	// cells has the latest reading of each founded cell's clock.
 	cells []cellClock
+	// heardAt is the latest now at which the cluster is known to have answered anything.
+	heardAt time.Duration
 
 	shards []*shard
 	byID   map[cluster.ShardID]*shard
@@ -246,16 +250,22 @@ func (s *Sequencer) Failed(a *Ask, now time.Duration) {
 	if !sh.silent {
 		sh.silent, sh.silentSince = true, a.sent
 	}
+	if now-s.heardAt >= Patience/2 { // the fault may be the shipper's, and no other shard's changes are held up
+		sh.silentSince = now
+	}
 	if now-sh.silentSince >= Patience {
 		s.giveUpParts(sh, now)
 		s.release()
 	}
 }
 
+// CutOff reports whether nothing has answered for a while. A segment without news would then only keep a spare from taking over.
+func (s *Sequencer) CutOff(now time.Duration) bool { return now-s.heardAt >= cutOffAfter }
+
 // Take ends a fetch with its page, which it keeps.
 func (s *Sequencer) Take(a *Ask, p *change.Page, now time.Duration) error {
 	sh := s.end(a)
-	sh.silent = false
+	sh.silent, s.heardAt = false, now
 	switch {
 	case p.Shard != sh.id && sh.listedAt >= a.clock: // it has been split off since
 		s.makeDue(sh)

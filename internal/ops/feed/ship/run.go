@@ -243,7 +243,7 @@ func switchCall(to cluster.HashRange, id change.FeedID, done func(router.Result)
 func (r *run) cutIfDue(ctx context.Context) {
 	roundOver := r.due && (r.pace.overdue() || !r.sequencer.Busy())
 	due := roundOver || r.sequencer.Ready() >= budget/2
-	if r.writing != nil || !due {
+	if r.writing != nil || !due || (r.sequencer.CutOff(r.now()) && !r.sequencer.HasNews()) {
 		return
 	}
 	moment := r.sequencer.Moment()

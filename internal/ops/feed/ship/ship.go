@@ -20,7 +20,7 @@ import (
 const (
 	// Interval is how often every shard is asked, unless the cluster is very busy.
 	Interval = time.Second
-	// Each round has a segment, even with no change. A spare takes over after silentRounds without one.
+	// Each round in which the cluster answers has a segment, even with no change. A spare takes over after silentRounds without one.
 	silentRounds = 5
 	// budget bounds the changes that wait to be written, and again those that wait for each other. A segment is cut at half of it.
 	budget = 256 << 20
