@@ -110,3 +110,26 @@ func TestAWriteFailsFastOnceItsShardIsDownForLongerThanAStall(t *testing.T) {
 	w.script(wire.Unsafe, wire.OK)
 	w.call(true).want(t, nil, 100*ms)
 }
+
+func TestAWriteIsRefusedUnsentWhileMostVotersOfItsDownShardAreSilent(t *testing.T) {
+	for _, back := range []string{"its voters", "only a leader"} {
+		w := newWorld(t, 1)
+		w.dead[1], w.dead[2], w.dead[3], w.unaware = true, true, true, true
+		w.leader, w.delay = 0, 200*ms
+		for began := w.now; w.now-began < longestStall+DefaultHold; {
+			w.call(true)
+			w.run(100 * ms)
+		}
+		for range 50 {
+			w.run(time.Second)
+			w.call(true).want(t, ErrNotApplied, 2*ms)
+		}
+		w.leader, w.term, w.unaware, w.delay = 4, 2, false, ms
+		if back == "its voters" {
+			clear(w.dead)
+		}
+		w.call(true)
+		w.run(time.Second)
+		w.call(true).want(t, nil, 100*ms)
+	}
+}

@@ -51,12 +51,15 @@ func (r *Router) noteOutage(c *call) {
 
 func (o obstacle) leaderless() bool { return o == noVoter || o == noLeader || o == silentLeader }
 
-// waitedOut returns an error if a new call's command has waited through an outage. In a stall, a write must have waited for its whole hold.
+// waitedOut returns an error if a new call's shard is down, or its command has waited through an outage. In a stall, a write must have waited for its whole hold.
 func (r *Router) waitedOut(c *Call, id cluster.ShardID) error {
+	s := r.routes.shards[id]
+	if c.Write && s.outages[1].at != 0 && r.refusesUnsent(c, s) {
+		return &Error{Outcome: ErrNotApplied, Reason: s.outages[1].obstacle.describe(id), Blame: OnShard, Shard: id}
+	}
 	if c.Waited == 0 {
 		return nil
 	}
-	s := r.routes.shards[id]
 	if c.Write && c.Waited < r.options.WriteHold-holdSlack && !s.isDown(r.now.Mono) {
 		return nil
 	}
@@ -65,4 +68,33 @@ func (r *Router) waitedOut(c *Call, id cluster.ShardID) error {
 		return nil
 	}
 	return &Error{Outcome: ErrNotApplied, Reason: o.obstacle.describe(id) + ", as an earlier command has found", Blame: OnShard, Shard: id}
+}
+
+// refusesUnsent reports whether a write's shard is down, and most of its voters are still silent. Each other voter would keep the write
+// for a while in the hope of an election, and its connection's commands for all other shards would wait behind it. An empty write asks in its place.
+func (r *Router) refusesUnsent(c *Call, s *shard) bool {
+	now := r.now.Mono
+	if c.Patience >= Overdue || c.Fencing == Unfenced || !s.isDown(now) || !s.outages[1].obstacle.leaderless() {
+		return false
+	}
+	voters, answering := 0, 0
+	for _, id := range s.voters {
+		p := r.fleet.byID[id]
+		if p == nil {
+			continue
+		}
+		voters++
+		if r.fleet.answers(p) {
+			answering++
+		}
+	}
+	if 2*answering > voters {
+		return false
+	}
+	s.unserved.note(now, now, s.served[1])
+	s.failingUntil[1] = now + failingMemory
+	if s.writes.first == nil {
+		r.start(r.open(r.routes.emptyWrite(s.id), s))
+	}
+	return true
 }
