@@ -24,7 +24,7 @@ Only the last was built.
 - **A trace is by name, not by change.** A `ZREM` that finds nothing is confirmed too, and so is a `ZADD` of the score that is there.
 - **It needs no read.** Its name has the job's digest, the time and a new id, so an orphan finds it with one seek. A transaction across shards stages it, and its commit dates it.
 - **No two clocks are compared.** An orphan says how old it will be at its call's deadline, and the shard counts that back from its own time. So it errs early, by up to 2.5 s. A worker that puts a job back just after it was queued would then lose it, so a push's trace includes the end of the list.
-- **A push gives resends a head start.** An orphan and a resend at another gateway wake together, and only the orphan may be dropped. So it first waits for its shard, and then one second, which is a patient command's longest rest. One that has waited behind another does not wait again, or a client with a short timeout would keep the line from ever ending.
+- **A push gives resends a head start.** An orphan and a resend at another gateway wake together, and only the orphan may be dropped. So it first waits for its shard, and then one second, which is a patient command's longest rest. A tag's orphans wait together, and only after a stall, or a client with a short timeout would keep their line from ever ending.
 
 ## My wrong guess
 

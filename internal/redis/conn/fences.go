@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +23,8 @@ type fence struct {
 	owner  *pipeline
 	// onlyWrites is set if it stands for a subscription that is being made at an exchange. Reads pass that.
 	onlyWrites bool
-	// ofOrphan is set if it stands for a write that has no client any more: see orphans.go. Such a write is to end once it is dropped.
-	ofOrphan bool
-	dropped  atomic.Bool
+	// ofOrphans is set if it stands for writes that have no client any more: see orphans.go.
+	ofOrphans bool
 	// holdsReader means that a read has waited for it.
 	holdsReader bool
 	// halfClosed means that its client may have gone before it was raised. So it also holds up the scripts that were read before then.
@@ -143,20 +143,31 @@ func (fs *fences) await(first uint64, others []uint64, q fenceQuery) *fence {
 	return f
 }
 
-// dropOrphansForReader drops all orphans on a tag, if a read waits for one of them.
-func (fs *fences) dropOrphansForReader(tag uint64) {
+// holdsReader reports whether a read has waited for a fence that stands on a tag.
+func (fs *fences) holdsReader(tag uint64) bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	holdsReader := false
 	for f := range fs.byTag[tag] {
-		holdsReader = holdsReader || f.holdsReader
+		if f.holdsReader {
+			return true
+		}
 	}
-	if !holdsReader {
-		return
+	return false
+}
+
+// firstOfClients returns the number of the earliest fence that concerns a tag and is not for orphans, or else a number above all.
+func (fs *fences) firstOfClients(tag uint64) uint64 {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	first := uint64(math.MaxUint64)
+	for _, on := range []uint64{tag, anyTag} {
+		for f := range fs.byTag[on] {
+			if !f.ofOrphans {
+				first = min(first, f.number)
+			}
+		}
 	}
-	for f := range fs.byTag[tag] {
-		f.dropped.Store(f.ofOrphan)
-	}
+	return first
 }
 
 // fenceOps adds the writes among some commands to the connection's fence. That stands until the connection has nothing under way.
@@ -264,7 +275,7 @@ func (p *pipeline) mayNotOutwaitFence(o *op) bool {
 	if o != p.ops.Front() {
 		return false
 	}
-	if o.awaited != nil && o.awaited.ofOrphan {
+	if o.awaited != nil && o.awaited.ofOrphans {
 		return !o.mayWait || p.shared.longestWait != Never
 	}
 	return o.write && !o.mayWait && p.company == 1 && !p.in.pending()

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -279,6 +280,31 @@ func TestAnImpatientCommandDoesNotOutwaitAnOrphan(t *testing.T) {
 			began := w.Mono()
 			if got := w.dialAs("impatient").ask(strings.Split(commands, ";")...); !strings.HasPrefix(got, "-NOTAPPLIED") || w.Mono()-began > 5*time.Second {
 				t.Errorf("%q got %s after %v", commands, got, w.Mono()-began)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestACrowdOfOrphansLandsRightAfterItsStall(t *testing.T) {
+	for _, c := range []struct{ clients, writes int }{{600, 1}, {5, 1000}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.refusals, w.prompt = 1, true
+			for client := range c.clients {
+				var commands []string
+				for i := range c.writes {
+					commands = append(commands, fmt.Sprintf("zadd retry 1 %d:%d", client, i))
+				}
+				s := w.dial()
+				s.send(commands...)
+				w.after(3*time.Second, s.close)
+			}
+			w.run(4 * time.Second)
+			w.refusals = 0
+			began := w.Mono()
+			if jobs := w.dial().ask("zcard retry"); jobs != fmt.Sprint(c.clients*c.writes) || w.Mono()-began > time.Second {
+				t.Errorf("%+v: there are %s jobs after %v", c, jobs, w.Mono()-began)
 			}
 			w.finish()
 		})
