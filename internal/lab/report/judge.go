@@ -75,7 +75,10 @@ func (r *Report) Judge(limits Limits) {
 		r.judge("Shards not healthy at the end", h.UnhealthyAtEnd, 0, "")
 	}
 	if limits.MajorityKept {
-		r.judge("Shards that lost their majority", h.MajorityLost, 0, "")
+		r.judge("Shards that lost their majority", h.MajorityLostByVoters, 0, "")
+		if h.MajorityLost != nil && *h.MajorityLost > *h.MajorityLostByVoters {
+			r.judge("Other shards that stayed unavailable", new(*h.MajorityLost-*h.MajorityLostByVoters), 0, "")
+		}
 	}
 	r.judgeIfSet("Most bytes on a node over its pool's mean", h.BytesOverMean, limits.BytesOverMean, "×")
 	r.judgeIfSet("Most load on a node over the mean", h.LoadOverMean, limits.LoadOverMean, "×")

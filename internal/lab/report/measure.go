@@ -35,12 +35,14 @@ type Headline struct {
 	// HotKey is its requests, which are in neither side.
 	HotKey latency.Summary `json:"hot_key,omitzero"`
 	// These are the longest of traffic.Second's from the first fault on.
-	ReadWaitMillis  float64         `json:"read_wait_ms"`
-	WriteWaitMillis float64         `json:"write_wait_ms"`
-	ClientErrors    int             `json:"client_errors"`
-	StallMillis     float64         `json:"longest_stall_ms"`
-	GeneratorLag    latency.Summary `json:"generator_lag"`
-	Overload        Overload        `json:"overload"`
+	ReadWaitMillis  float64 `json:"read_wait_ms"`
+	WriteWaitMillis float64 `json:"write_wait_ms"`
+	ClientErrors    int     `json:"client_errors"`
+	StallMillis     float64 `json:"longest_stall_ms"`
+	// UnbrokenStallMillis is that of traffic.Result.UnbrokenStall.
+	UnbrokenStallMillis float64         `json:"longest_unbroken_stall_ms"`
+	GeneratorLag        latency.Summary `json:"generator_lag"`
+	Overload            Overload        `json:"overload"`
 
 	FiveCopiesSeconds *float64 `json:"five_copies_s"`
 	// StandbysSeconds is the same until every shard had its standby for good.
@@ -50,6 +52,10 @@ type Headline struct {
 	MovedBetweenZones *float64 `json:"moved_between_zones"`
 	UnhealthyAtEnd    *float64 `json:"shards_unhealthy_at_end"`
 	MajorityLost      *float64 `json:"shards_majority_lost"`
+	// MajorityLostByVoters leaves out the shards that are only presumed lost, for being unavailable to the end.
+	MajorityLostByVoters *float64 `json:"shards_majority_lost_by_voters"`
+	// AtEnd divides UnhealthyAtEnd by cause.
+	AtEnd Unhealthy `json:"unhealthy_at_end"`
 	// RepairSeconds has the separate repairs that FiveCopiesSeconds spans.
 	RepairSeconds []float64 `json:"repairs_s"`
 	// UrgentShare is the time that some shard had under four safe copies, over the
@@ -65,6 +71,20 @@ type Headline struct {
 	BytesOverMean       *float64 `json:"bytes_over_pool_mean"`
 	LoadOverMean        *float64 `json:"load_over_mean"`
 	Fullest             float64  `json:"fullest_disk"`
+}
+
+// Unhealthy counts each shard that is not healthy once.
+type Unhealthy struct {
+	// LateVoter shards have five voters. Unrepaired ones take writes, but lack a voter or a fair spread.
+	LateVoter  int `json:"late_voter"`
+	Unrepaired int `json:"unrepaired"`
+	// Unreported shards have a majority that answers. The others that are not known to take writes are Stopped.
+	Unreported int `json:"unreported"`
+	Stopped    int `json:"stopped"`
+}
+
+func (s *Shards) unhealthy() Unhealthy {
+	return Unhealthy{LateVoter: s.Late, Unrepaired: s.Degraded - s.Late, Unreported: s.Unreported, Stopped: s.Parked + s.Unavailable - s.Unreported}
 }
 
 type namedSide struct {
@@ -95,6 +115,7 @@ func (r *Report) measure(grace time.Duration) {
 		StallMillis:  latency.Millis(t.Stall.Length),
 		GeneratorLag: t.Lag.Summary(),
 	}
+	h.UnbrokenStallMillis = latency.Millis(t.UnbrokenStall.Length)
 	h.Reads.Overall, h.Writes.Overall = all.Reads.Summary(), all.Writes.Summary()
 	h.Reads.Worst, h.Writes.Worst = worst(t.Seconds, 0)
 	h.Reads.Calm, h.Writes.Calm = worst(t.Seconds[:calmEnd], calmFrom)
@@ -202,13 +223,18 @@ func (h *Headline) measureSamples(samples []Sample) {
 		h.BytesBetweenZones += s.Links.BetweenZones * elapsed
 		h.Fullest = max(h.Fullest, s.Fullest)
 		h.UnhealthyAtEnd = nil
+		h.AtEnd = Unhealthy{}
 		if s.Shards == nil || s.Shards.total() == 0 {
 			continue
 		}
 		h.UnhealthyAtEnd = new(float64(s.Shards.total() - s.Shards.Healthy))
+		h.AtEnd = s.Shards.unhealthy()
 		h.RefusedShardSeconds += float64(s.Shards.Parked+s.Shards.Unavailable) * elapsed
 		if lost := float64(s.Shards.MajorityLost); h.MajorityLost == nil || lost > *h.MajorityLost {
 			h.MajorityLost = &lost
+		}
+		if lost := float64(s.Shards.MajorityLost - s.Shards.Presumed); h.MajorityLostByVoters == nil || lost > *h.MajorityLostByVoters {
+			h.MajorityLostByVoters = &lost
 		}
 	}
 }

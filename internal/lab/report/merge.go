@@ -177,7 +177,8 @@ func (r *Report) countLostMajorities() {
 	for _, sample := range slices.Backward(r.Samples) {
 		if sample.Shards != nil && sample.Machines["gone"] > 0 {
 			lost = min(lost, sample.Shards.Unavailable)
-			sample.Shards.MajorityLost = max(sample.Shards.MajorityLost, lost)
+			sample.Shards.Presumed = max(lost-sample.Shards.MajorityLost, 0)
+			sample.Shards.MajorityLost += sample.Shards.Presumed
 		}
 	}
 }

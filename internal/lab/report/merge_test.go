@@ -124,24 +124,27 @@ func TestUrgentShardsMustComeFirst(t *testing.T) {
 }
 
 // A machine has gone, and starved hosts leave some shards unavailable in the last status. The count of their voters has found no majority lost.
-func TestOpenBugShardsThatAreSlowAtTheEndCountAsLostMajorities(t *testing.T) {
-	counted := func(unavailable int) float64 {
-		all := parts(1)
-		samples := all[0].Report.Samples
-		last := &samples[len(samples)-1]
-		last.Machines["gone"] = 1
-		last.Shards.Unavailable = unavailable
-		r, err := Merge(all)
-		if err != nil {
-			t.Fatal(err)
+func TestShardsThatAreUnavailableAtTheEndFailUnderTheirOwnName(t *testing.T) {
+	all := parts(1)
+	all[0].Limits = Limits{MajorityKept: true}
+	samples := all[0].Report.Samples
+	last := &samples[len(samples)-1]
+	last.Machines["gone"] = 1
+	last.Shards.Unavailable = 218
+	last.Shards.Unreported = 200
+	r, err := Merge(all)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if h := r.Headline; *h.MajorityLost != 218 || *h.MajorityLostByVoters != 0 || h.AtEnd != (Unhealthy{Unreported: 200, Stopped: 18}) {
+		t.Errorf("%v count as lost, %v by their voters, and the end is %+v", *h.MajorityLost, *h.MajorityLostByVoters, h.AtEnd)
+	}
+	for _, v := range r.Verdicts {
+		if v.Held == (v.Name == "Other shards that stayed unavailable") {
+			t.Errorf("the verdict is %+v", v)
 		}
-		return *r.Headline.MajorityLost
 	}
-	if lost := counted(0); lost != 0 {
-		t.Fatalf("with every shard available, %v majorities count as lost", lost)
+	if r.Passed {
+		t.Error("the run has passed")
 	}
-	if lost := counted(218); lost != 0 {
-		t.Skipf("expected to fail (journal/the-last-runs.md): %v majorities count as lost", lost)
-	}
-	t.Error("the bug no longer shows: make this an ordinary test")
 }

@@ -119,12 +119,17 @@ type Shards struct {
 	Degraded    int `json:"degraded"`
 	Parked      int `json:"parked"`
 	Unavailable int `json:"unavailable"`
+	// Late and Unreported are parts of Degraded and Unavailable, as in wire.ShardCounts.
+	Late       int `json:"late"`
+	Unreported int `json:"unreported"`
 	// BySafeCopies[n] have n full copies on machines neither doomed nor dead.
 	BySafeCopies [6]int `json:"by_safe_copies"`
 	// Standbys counts those with a caught-up standby.
 	Standbys int `json:"standbys"`
-	// MajorityLost counts those with half or more of their voters gone for good.
+	// MajorityLost counts those with half or more of their voters gone for good, or those that never served again if they are more.
 	MajorityLost int `json:"majority_lost"`
+	// Presumed is by how many they are more. No map of the voters bears those out.
+	Presumed int `json:"majority_presumed_lost,omitempty"`
 }
 
 // Links is the use of the network since the sample before, in bytes a second.

@@ -10,6 +10,8 @@ import (
 	"unicode"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/spotkv/spotkv/internal/lab/traffic"
 )
 
 const (
@@ -86,6 +88,13 @@ func (r *Report) Text() string {
 	r.Stopped.write(w)
 	r.Stolen.write(w)
 	fmt.Fprintf(w, "longest stall %s ms; %s shard-seconds without writes\n", number(h.StallMillis), number(h.RefusedShardSeconds))
+	if t.Stall.Failures > 0 {
+		fmt.Fprintf(w, "  that was %s\n  the longest unbroken one was %s\n", stallText(t.Stall), stallText(t.UnbrokenStall))
+	}
+	if end := h.AtEnd; end != (Unhealthy{}) {
+		fmt.Fprintf(w, "not healthy at the end: %d with five voters and one late, %d unrepaired, %d unreported with a majority that answers, %d stopped\n",
+			end.LateVoter, end.Unrepaired, end.Unreported, end.Stopped)
+	}
 	fmt.Fprintf(w, "from the first event until every shard had five copies for good: %s", r.fiveCopiesText())
 	if several := r.repairsText(); several != "" {
 		fmt.Fprintf(w, " (%s)", several)
@@ -124,6 +133,14 @@ func (r *Report) Text() string {
 		verdict = "PASS"
 	}
 	return plain(fmt.Sprintf("%s\n\n%s: %s, seed %d: %s\n", strings.TrimRight(text.String(), "\n"), verdict, r.Scenario, r.Seed, r.outcome()))
+}
+
+func stallText(s traffic.Stall) string {
+	text := fmt.Sprintf("%s s on shard %d from second %s", number(s.Length.Seconds()), s.Shard, number(s.At.Seconds()))
+	if s.Failures == 0 {
+		return text + ", for a request that succeeded"
+	}
+	return fmt.Sprintf("%s, with %d failed, last: %s", text, s.Failures, s.LastFailure)
 }
 
 func (r *Report) fiveCopiesText() string {

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -210,17 +211,18 @@ func (g *Generator) measureLocked(j job, a answer, sent, ended time.Duration) {
 		second.Disconnected++
 		return
 	}
+	failure := ""
 	if a.failure != "" {
+		failure = cmp.Or(a.detail, string(a.failure))
 		if second.Errors++; a.outcome() == check.Unknown {
 			second.Unknown++
 		}
 		g.result.countErrors(a.failure, 1, a.detail)
 	}
-	stall := g.stalls.observe(lane{g.keys.shardOf(g.keys.name(j.key)), j.kind == check.Read}, due, ended, a.failure != "")
+	stall, unbroken := g.stalls.observe(lane{g.keys.shardOf(g.keys.name(j.key)), j.kind == check.Read}, due, ended, failure)
 	second.Stall = max(second.Stall, stall.Length)
-	if stall.Length > g.result.Stall.Length {
-		g.result.Stall = stall
-	}
+	g.result.Stall = longer(g.result.Stall, stall)
+	g.result.UnbrokenStall = longer(g.result.UnbrokenStall, unbroken)
 }
 
 // Recent returns the last n whole seconds of Run as one. Any goroutine may call it.

@@ -96,6 +96,9 @@ type Stall struct {
 	Shard  cluster.ShardID `json:"shard"`
 	At     time.Duration   `json:"at_ns"`
 	Length time.Duration   `json:"length_ns"`
+	// Failures counts the failed requests, and LastFailure says how the last one failed.
+	Failures    int    `json:"failures,omitempty"`
+	LastFailure string `json:"last_failure,omitempty"`
 }
 
 // Finding is a key whose history did not pass.
@@ -124,6 +127,8 @@ type Result struct {
 	// ErrorSamples has the text of the first error of each kind.
 	ErrorSamples map[ErrorKind]string `json:"error_samples,omitempty"`
 	Stall        Stall                `json:"longest_stall"`
+	// UnbrokenStall joins only failures that lie at most a second apart. Stall may be two with a served minute between them.
+	UnbrokenStall Stall `json:"longest_unbroken_stall"`
 	// Lag is how late requests were sent. It is part of their latency.
 	Lag    latency.Histogram `json:"lag"`
 	Probes int               `json:"probes"`
@@ -158,9 +163,8 @@ func (r *Result) Merge(other *Result) {
 	for kind, n := range other.Errors {
 		r.countErrors(kind, n, other.ErrorSamples[kind])
 	}
-	if other.Stall.Length > r.Stall.Length {
-		r.Stall = other.Stall
-	}
+	r.Stall = longer(r.Stall, other.Stall)
+	r.UnbrokenStall = longer(r.UnbrokenStall, other.UnbrokenStall)
 	r.Lag.Merge(&other.Lag)
 	r.Probes += other.Probes
 	r.Checked += other.Checked

@@ -296,8 +296,24 @@ func TestRunOfFailuresIsOneStall(t *testing.T) {
 		{writes, 60, 63, false, 3},
 		{writes, 70, 71, true, 1},
 	} {
-		if got := s.observe(step.lane, step.due, step.ended, step.failed); got.Length != step.want {
+		failure := map[bool]string{true: "NOTAPPLIED"}[step.failed]
+		if got, _ := s.observe(step.lane, step.due, step.ended, failure); got.Length != step.want {
 			t.Errorf("step %d: %+v", i, got)
+		}
+	}
+}
+
+func TestFailuresFarApartAreNoUnbrokenStall(t *testing.T) {
+	s := stalls{}
+	for i, step := range []struct{ due, ended, all, unbroken time.Duration }{
+		{10, 13, 3, 3},
+		{12, 15, 5, 5},
+		{16, 19, 9, 9},
+		{47, 50, 40, 3},
+	} {
+		all, unbroken := s.observe(lane{shard: 3}, step.due*time.Second, step.ended*time.Second, "UNKNOWN")
+		if all.Length != step.all*time.Second || all.Failures != i+1 || unbroken.Length != step.unbroken*time.Second {
+			t.Errorf("step %d: %+v, of which %+v is unbroken", i, all, unbroken)
 		}
 	}
 }

@@ -161,6 +161,8 @@ func newSample(at time.Duration, snapshot provider.Snapshot, status *admin.Statu
 	if status != nil {
 		s := status.Shards
 		sample.Shards = &report.Shards{Healthy: s.Healthy, Degraded: s.Degraded, Parked: s.Parked, Unavailable: s.Unavailable, BySafeCopies: s.BySafeCopies, Standbys: s.Standbys}
+		sample.Shards.Late = s.Late
+		sample.Shards.Unreported = s.Unreported
 	}
 	for _, m := range machinesOf(status) {
 		if !m.Doomed() && !m.Silent && !m.Gone {
