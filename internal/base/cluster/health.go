@@ -14,7 +14,8 @@ const (
 	Gone Health = iota // or fenced
 	Ailing
 	Doomed
-	Draining // by an operator's wish, for having long been slow, or since it is retired
+	Draining // by an operator's wish, or since it is retired
+	LongSlow
 	Slow
 	AtRisk
 	Well
@@ -29,8 +30,10 @@ func (m *Machine) Health() Health {
 		return Ailing
 	case m.Doomed():
 		return Doomed
-	case m.Draining || m.LongSlow || m.Retired:
+	case m.Draining || m.Retired:
 		return Draining
+	case m.LongSlow:
+		return LongSlow
 	case m.Slow:
 		return Slow
 	case m.AtRisk:
@@ -39,12 +42,15 @@ func (m *Machine) Health() Health {
 	return Well
 }
 
-// Leaving reports whether the machine's replicas cannot be relied on: it is departing, or ailing for now.
-func (m *Machine) Leaving() bool { return m.Health() <= Draining }
+// Failing reports whether the machine's replicas cannot be relied on: it is departing, or ailing for now.
+func (m *Machine) Failing() bool { return m.Health() <= Draining }
+
+// Leaving reports whether the machine is being emptied. One that has only long been slow is not failing.
+func (m *Machine) Leaving() bool { return m.Health() <= LongSlow }
 
 // Departing reports whether the machine is to give up its replicas for good.
 func (m *Machine) Departing() bool {
-	return m.Gone || m.Fenced || m.Doomed() || m.Draining || m.LongSlow || m.Retired
+	return m.Gone || m.Fenced || m.Doomed() || m.Draining || m.Retired
 }
 
 // These are the horizons that are no deadline.

@@ -156,7 +156,7 @@ func (f *fleet) findWave(g *group) {
 // resort is zero for an ordinary spot machine. A repair goes to a machine only if none with a lower resort can take it in time.
 func (m *machine) resort() int {
 	switch {
-	case m.AtRisk || m.cond == leaving:
+	case m.AtRisk || m.LongSlow || m.cond == leaving:
 		return 3
 	case m.group.onDemand:
 		return 1

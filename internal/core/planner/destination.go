@@ -54,9 +54,10 @@ func (o *opening) suits(g *group) bool {
 	return !o.all.hasPool(g.pool) && (!o.routine() || g.onDemand == o.anchor)
 }
 
-// levelsPool reports whether a machine is a lighter one beside the machine that is relieved.
-func (o *opening) levelsPool(m *machine) bool {
-	return o.from != nil && m.group == o.from.group && m.weight < o.from.weight
+// passesCeiling reports whether a machine may take a routine copy however heavy it is: it is
+// a lighter one beside the machine that is relieved, or that machine has long been slow.
+func (o *opening) passesCeiling(m *machine) bool {
+	return o.from != nil && (o.from.LongSlow || (m.group == o.from.group && m.weight < o.from.weight))
 }
 
 func (o *opening) asVoter(m *machine) int { return o.voters.crowding(m.group.site) }
@@ -167,7 +168,7 @@ func (p *Planner) fits(m *machine, s *shard, o *opening) bool {
 		return false
 	case o.anchor && !p.fleet.takesAnchor(m, s):
 		return false
-	case o.routine() && !o.anchor && !o.levelsPool(m) && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight && (!o.homing || m.replicas >= fewReplicas):
+	case o.routine() && !o.anchor && !o.passesCeiling(m) && float64(m.weight) >= cluster.SpreadCeiling*p.fleet.meanWeight && (!o.homing || m.replicas >= fewReplicas):
 		return false // past that, the fleet does not allow a better spread
 	case o.standby && (m.Full || m.fill(s.bytes+p.largest) > cluster.StandbyFill || (m.group.thinning && !p.fleet.newcomer(m))):
 		return false

@@ -26,7 +26,7 @@ const (
 
 // intake sums up a group's willing machines.
 type intake struct {
-	// willing are those machines, by horizon and resort and then the lightest first. Takers are the first of them, with no hint or notice.
+	// willing are those machines, by horizon and resort and then the lightest first. Takers are the first of them, with no hint or notice, and not long slow.
 	willing, takers []*machine
 	// rate is the sum of the takers' links, and inbound the weight of the repairs on their way. Without takers they are the others'.
 	rate, inbound float64
@@ -60,7 +60,7 @@ func (f *fleet) surveyGroup(g *group) {
 	steady := 0
 	for _, m := range g.machines {
 		if f.willing(m) {
-			g.willing, steady = append(g.willing, m), steady+int(truth(m.cond != leaving && !m.AtRisk))
+			g.willing, steady = append(g.willing, m), steady+int(truth(m.cond != leaving && !m.AtRisk && !m.LongSlow))
 		}
 	}
 	slices.SortStableFunc(g.willing, func(a, b *machine) int {

@@ -60,7 +60,7 @@ func (m *model) holders(s *replicaSet) cluster.MemberSet {
 
 func (m *model) quorate(s *replicaSet) bool { return s.config.Quorum(m.holders(s)) }
 
-func (h *host) staying() bool { return h.up() && h.diesAt == 0 && !h.Leaving() }
+func (h *host) staying() bool { return h.up() && h.diesAt == 0 && !h.Failing() }
 
 func (h *host) horizon() cluster.Millis {
 	if !h.up() {
@@ -182,7 +182,7 @@ func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, s
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
-	unfit := (h.Leaving() && m.safe(s) >= cluster.SavePools) || (h.AtRisk && (standby || m.safe(s) == cluster.ReplicationFactor))
+	unfit := (h.Failing() && m.safe(s) >= cluster.SavePools) || (h.AtRisk && (standby || m.safe(s) == cluster.ReplicationFactor))
 	if unfit || (standby && h.OnDemand) || (replaces == 0 && !standby && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
 		m.tb.Fatalf("a learner on %+v to replace %d in %+v", h.Machine, replaces, s.config)
 	}
@@ -246,7 +246,7 @@ func (m *model) conditions(s *replicaSet) []membership.Condition {
 	for i, r := range s.config.Members {
 		h := m.byID[r.Node]
 		conditions[i] = membership.Condition{
-			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Leaving(), Departing: h.Departing(), Horizon: h.horizon(),
+			Able: holders.Has(i), CaughtUp: holders.Has(i), Leaving: !h.up() || h.Failing(), Departing: h.Departing(), Horizon: h.horizon(),
 			Expiring: !m.noParking && h.Doomed() && h.diesAt-m.now < parkBefore,
 		}
 	}

@@ -61,7 +61,7 @@ func (f *fleet) reviewTeams(shards []*shard, standbys bool, changed func(*machin
 	var spot []site
 	for _, g := range f.groups {
 		for _, m := range g.machines {
-			if !g.onDemand && m.cond < leaving {
+			if !g.onDemand && m.cond < leaving && !m.LongSlow {
 				spot = append(spot, g.site)
 			}
 		}
@@ -115,7 +115,7 @@ func (f *fleet) adoptTeams(shards []*shard) {
 
 // fillSeats reports whether a team is whole. A machine is seated at a price in moved bytes only if costly, and with a flaw only if needed.
 func (f *fleet) fillSeats(t *team, costly, needed bool) bool {
-	t.unseat(func(m *machine) bool { return m.cond >= leaving || m.OnDemand })
+	t.unseat(func(m *machine) bool { return m.cond >= leaving || m.LongSlow || m.OnDemand })
 	t.unseat(func(m *machine) bool {
 		others := t.sitesWithout(m)
 		if own := flaw(&others, m.group.site); own > 0 && costly {
@@ -153,7 +153,7 @@ func (f *fleet) bestForSeat(t *team, others sites) (best *machine, bestCost [4]i
 		}
 		cost := seatCost(&others, g.site, seats)
 		for _, m := range g.machines {
-			if m.team != nil || m.cond != fit || m.AtRisk || g.onDemand || others.hasPool(g.pool) {
+			if m.team != nil || m.cond != fit || m.AtRisk || m.LongSlow || g.onDemand || others.hasPool(g.pool) {
 				continue
 			}
 			if best == nil || cmp.Or(cost[0]-bestCost[0], f.displaced(t, m)-f.displaced(t, best), cmp.Compare(t.holds[best], t.holds[m]),

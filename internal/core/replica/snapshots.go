@@ -25,7 +25,7 @@ func (l *leader) orderSnapshots() {
 	var sound cluster.MemberSet
 	var horizons []cluster.Millis
 	count := func(i int) {
-		if m, p := &l.config().Members[i], l.replication.Followers[i].Peer; !p.Leaving() {
+		if m, p := &l.config().Members[i], l.replication.Followers[i].Peer; !p.Failing() {
 			sound = sound.With(i)
 		} else if !m.Retired && !m.Standby {
 			horizons = append(horizons, p.Horizon())
