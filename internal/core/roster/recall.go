@@ -6,12 +6,12 @@ import "time"
 // at once after a calm. One that is back usually speaks first, and is then pinged at once.
 const recallGap, recallBurst = 200 * time.Millisecond, 8
 
-// recall pings the silent machines that are due, longest overdue first, as far as that pace allows.
+// recall pings the silent machines that are due, as far as that pace allows.
 func (r *Roster) recall() {
 	for {
 		var first *Peer
 		for _, p := range r.known {
-			if p.Silent() && !p.Fenced && (first == nil || p.probe.nextPing < first.probe.nextPing) {
+			if p.Silent() && !p.Fenced && (first == nil || r.recallUrgency(p) > r.recallUrgency(first)) {
 				first = p
 			}
 		}
@@ -27,6 +27,16 @@ func (r *Roster) recall() {
 		r.recallsSpent = max(r.recallsSpent, r.now) + recallGap
 		r.recallNow(first)
 	}
+}
+
+// recallUrgency returns for what share of its silence a machine has been due. So one that has only paused does not
+// wait behind all the machines of a lost pool. Until it is due the figure is negative, and higher the sooner that is.
+func (r *Roster) recallUrgency(p *Peer) float64 {
+	overdue := r.now - p.probe.nextPing
+	if overdue < 0 {
+		return float64(overdue)
+	}
+	return float64(overdue) / float64(r.now-p.SilentSince+1)
 }
 
 // recallNow pings a silent machine, which is then due ever less often.

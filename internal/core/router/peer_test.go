@@ -22,3 +22,40 @@ func TestUnderOverloadALatePingGetsLongerThanTheLongestRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// A congested cell earns no reactions, and its resends take all that the budget gets with time.
+func TestAWrongVerdictEndsThoughTheBudgetStaysEmpty(t *testing.T) {
+	w := newWorld(t, 1)
+	w.call(true)
+	fl := &w.router.fleet
+	fl.cells[0].reactions.spend(1e6)
+	w.step(func() { fl.markSilent(fl.byID[3]) })
+	w.run(time.Second)
+	if fl.byID[3].silent {
+		t.Error("a node that would answer is still taken for dead")
+	}
+}
+
+func TestOneNodesReturnEndsTheVerdictsOfTheGatewaysOwnOutage(t *testing.T) {
+	w := newWorld(t, 1)
+	w.call(true)
+	fl := &w.router.fleet
+	fl.cells[0].reactions.spend(1e6)
+	w.step(func() {
+		for _, p := range fl.cells[0].peers {
+			w.dead[p.ID] = true
+			fl.markSilent(p)
+		}
+	})
+	w.run(3 * time.Second)
+	clear(w.dead)
+	for fl.out.Counters.FalseVerdicts.Load() == 0 {
+		w.run(ms)
+	}
+	w.run(5 * ms)
+	for _, p := range fl.cells[0].peers {
+		if p.silent {
+			t.Errorf("node %d is still taken for dead", p.ID)
+		}
+	}
+}

@@ -1,0 +1,21 @@
+package roster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+)
+
+// The machine's connections broke in its pause, so no earlier ping is answered at its end.
+func TestAMachineThatHasPausedDoesNotWaitBehindALostPool(t *testing.T) {
+	const paused = cluster.NodeID(4)
+	m := newMesh()
+	m.run(20*time.Second, m.kill(slices.Concat(pool(1), pool(2))...))
+	m.run(2500*ms, m.kill(paused))
+	m.wantVerdicts(t)
+	delete(m.dead, paused)
+	m.run(2*time.Second, nil)
+	m.wantVerdicts(t)
+}
