@@ -64,7 +64,12 @@ func (h *Host) isRepeated(m *wire.ShardMessage) bool {
 		r := h.replicas[m.Shard]
 		return r != nil && r.election.LiveLeader() == 0
 	}
-	return m.Kind == wire.Carried || m.Kind == wire.PreVote || m.Kind == wire.Removed
+	if m.Kind == wire.PreVote {
+		// One that a request waits for must not queue behind those of idle shards. The gateways' windows bound how many there are.
+		r := h.replicas[m.Shard]
+		return r == nil || r.serving.Held() == 0
+	}
+	return m.Kind == wire.Carried || m.Kind == wire.Removed
 }
 
 // sendMessage takes any but word of a carried shard for news, since an election may wait for it.

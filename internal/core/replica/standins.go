@@ -15,7 +15,7 @@ import (
 const (
 	// standInAfter is how long a voter's machine must have been silent. Most pauses of a host are shorter.
 	standInAfter = time.Second
-	// A node's shards go in standInBatches, or in fewer of leastStandIns. The batches are standInGap apart.
+	// A node's shards go in standInBatches, or in fewer of leastStandIns, or in more if the cell lacks the time. The batches are standInGap apart.
 	standInBatches, leastStandIns = 10, 6
 	standInGap                    = 80 * time.Millisecond
 	// While the cell has queues, the gap after shards that still had four voters is standInTrips of the median round trip.
@@ -72,9 +72,10 @@ func (q *standIns) flush(h *Host) {
 	if h.now < q.due() {
 		return
 	}
-	room := max(q.most/standInBatches+1, leastStandIns)
+	room := max(min(q.most/standInBatches+1, h.elections.Spare()), leastStandIns)
 	slim := q.start(room, func(l *leader) bool { return membership.Slim(l.config(), l.conditions()) })
 	others := q.start(room-slim, func(*leader) bool { return true })
+	h.elections.Spend(slim + others)
 	q.next = h.now + standInGap
 	if others > 0 {
 		q.next = h.now + max(standInGap, standInTrips*h.Roster.MedianTrip())

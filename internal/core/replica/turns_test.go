@@ -16,6 +16,8 @@ const manyShards = 5 * elect.TurnShards
 type follower5 struct {
 	*loneNode
 	dead bool
+	// trip is how long ago the pings left that are being answered.
+	trip time.Duration
 }
 
 func newFollower5(t *testing.T) *follower5 {
@@ -40,7 +42,7 @@ func (n *follower5) pass(d time.Duration) {
 		n.Roster.Advance(n.now + time.Millisecond)
 		n.Advance(n.now+time.Millisecond, cluster.Moment{})
 		for id := cluster.NodeID(2); id < 5 || (id == 5 && !n.dead); id++ {
-			n.Roster.OnPong(id, &wire.Pong{Sent: n.now})
+			n.Roster.OnPong(id, &wire.Pong{Sent: n.now - n.trip})
 		}
 		n.Roster.Tick()
 		for _, c := range n.Roster.TakeChanges() {
@@ -126,5 +128,61 @@ func TestPromotionsWaitForCampaigns(t *testing.T) {
 	}
 	if n.pass(200 * time.Millisecond); len(n.elections.WaitingOrders()) != 0 {
 		t.Error("it still waits once every shard has a leader")
+	}
+}
+
+// stretch has the other machines answer late, until the suspicion timeout is three times that.
+func (n *follower5) stretch(trip time.Duration) {
+	n.trip = trip
+	for n.Roster.SlowTrip() < trip {
+		n.pass(time.Millisecond)
+	}
+}
+
+func TestIdleCampaignsSlowDownInALateCellHoweverManyWait(t *testing.T) {
+	for _, notice := range []bool{false, true} {
+		n := newFollower5(t)
+		n.stretch(150 * time.Millisecond)
+		if notice {
+			n.Roster.Get(4).Deadline = cluster.Never
+		}
+		n.awaitVerdict()
+		n.pass(time.Second)
+		if begun := n.shardsThatCampaigned(); (begun > 70) != notice || begun < 30 {
+			t.Errorf("%d campaigns began in a second, with a notice in the cell: %t", begun, notice)
+		}
+	}
+}
+
+func (n *follower5) shardsThatCampaigned() (count int) {
+	for _, r := range n.Replicas() {
+		if r.shard != 0 && r.election.Leader() == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAWaitingRequestsPreVotePassesThoseOfIdleShards(t *testing.T) {
+	n := newFollower5(t)
+	n.stretch(150 * time.Millisecond)
+	n.Roster.Get(4).Deadline = cluster.Never // so that idle campaigns fill the windows
+	n.awaitVerdict()
+	n.pass(20 * time.Millisecond)
+	n.Serving.Serve(clientID, &wire.Request{Shard: manyShards, Seq: 1, Attempt: 1, Write: true})
+	n.pass(tickInterval)
+	if !slices.Contains(n.shardsThatSent(wire.PreVote), manyShards) {
+		t.Errorf("it waits behind those of %d campaigns", n.shardsThatCampaigned()-1)
+	}
+}
+
+func TestReplicasThatAwaitATurnAreNotVisitedInEveryTick(t *testing.T) {
+	n := newFollower5(t)
+	n.stretch(150 * time.Millisecond)
+	n.awaitVerdict()
+	n.pass(20 * time.Millisecond)
+	visited := slices.DeleteFunc(n.Replicas(), func(r *Replica) bool { return r.activity != alert })
+	if len(visited) > elect.TurnShards {
+		t.Errorf("%d replicas are visited in every tick", len(visited))
 	}
 }

@@ -116,6 +116,11 @@ func (e *Election) Tick() bool {
 	if e.timer.state == settled && e.LiveLeader() == 0 {
 		e.enter(scheduled, e.timeout())
 	}
+	e.turn.awaited = false
+	if e.timer.state >= voting && e.group.Status().Wanted {
+		// The round may have been timed just after a pause, by a timeout that has shrunk since.
+		e.timer.due = min(e.timer.due, e.timer.since+2*e.roundTime())
+	}
 	questioned := e.pursueQuestion()
 	switch {
 	case questioned || e.timer.state == settled || e.now() < e.timer.due:
@@ -130,6 +135,12 @@ func (e *Election) Tick() bool {
 	return e.timer.state != settled
 }
 
+// Rests reports whether a replica that needs more ticks has nothing to do for a span, or until it is given a turn.
+// Thousands may be waiting, and to visit each in every tick would take the time that they wait for.
+func (e *Election) Rests(span time.Duration) bool {
+	return e.turn.awaited || e.timer.due-e.now() > span
+}
+
 // Campaign asks for pre-votes now, or only for a leader if this replica may not lead.
 func (e *Election) Campaign() {
 	e.deferred = nil
@@ -141,8 +152,12 @@ func (e *Election) Campaign() {
 		e.AskEveryone()
 	}
 	e.group.OnCampaign()
-	// Waiting longer each time leaves room for slow disks and long links.
-	e.awaitRound(e.jitter(e.timeout() + min((e.now()-e.leaderlessSince)/4, mostBackoff)))
+	e.awaitRound(e.jitter(e.roundTime()))
+}
+
+// roundTime returns the least wait between two campaigns. Waiting longer each time leaves room for slow disks and long links.
+func (e *Election) roundTime() time.Duration {
+	return e.timeout() + min((e.now()-e.leaderlessSince)/4, mostBackoff)
 }
 
 // OnVotesRequested is for when Raft goes on from pre-votes to votes.

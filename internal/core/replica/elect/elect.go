@@ -18,6 +18,7 @@
 //	ballot.go          counting votes, also of unadmitted voters
 //	hub.go             elections through a third voter, when links are cut
 //	turns.go           pacing a node's campaigns, and the promotions behind them
+//	spare.go           how much of that work the cell has time for
 //	successor.go       whether a leader should go, and who should follow it
 //	transfer.go        handing over, by the stages of transferstages.go
 //	transferpace.go    pacing a node's transfers
@@ -109,12 +110,13 @@ type Node struct {
 	time cluster.Millis
 
 	turns     turns
+	spare     spare
 	transfers transfers
 }
 
 // NewNode returns a node with no elections.
 func NewNode(peers *roster.Roster, out *wire.Outbox, random *rand.Rand, shards Shards, now time.Duration) *Node {
-	return &Node{UsualTransfers: usualTransfers, roster: peers, out: out, rand: random, shards: shards, now: now}
+	return &Node{UsualTransfers: usualTransfers, roster: peers, out: out, rand: random, shards: shards, now: now, spare: spare{shards: SavedTurns * TurnShards, at: now}}
 }
 
 // Advance sets the time: the machine's own, and the cell's running time.
@@ -139,6 +141,7 @@ type Election struct {
 	everLed bool
 
 	timer     timer
+	turn      turn
 	candidacy candidacy
 	ownVote   ownVote
 	hub       hub

@@ -25,6 +25,8 @@ const (
 	// A patience lasts for patienceLife times its own length.
 	patienceLife = 50
 
+	// mostStagePatience is the longest that failures make a stage of a transfer. It leaves a held write most of its time.
+	mostStagePatience = time.Second
 	// leaveAfter is how long an outgoing leader tries to hand over, before it leaves its successor to an election.
 	leaveAfter = time.Second
 	// damagedLeadRest spaces a damaged replica's transfers. Its successors may be damaged too,

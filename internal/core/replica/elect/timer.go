@@ -35,6 +35,7 @@ func (e *Election) Due() time.Duration { return e.timer.due }
 
 // enter moves to a state in which a campaign is due after a delay.
 func (e *Election) enter(s state, delay time.Duration) {
+	e.turn.awaited = false
 	e.timer = timer{state: s, since: e.now(), due: e.now() + delay}
 	e.group.Wake()
 }
@@ -47,5 +48,6 @@ func (e *Election) awaitRound(atLeast time.Duration) {
 // settle calls off the next campaign.
 func (e *Election) settle() {
 	e.timer = timer{}
+	e.turn.awaited = false
 	e.deferred = nil
 }

@@ -50,7 +50,12 @@ func (t *Transfer) String() string { return fmt.Sprintf("%+v", t.attempt) }
 // Queued reports whether the leader waits for its node's turn to hand over. It needs no ticks for that.
 func (t *Transfer) Queued() bool { return t.e.past.queued }
 
-func (t *Transfer) stageTime() time.Duration { return t.patience(t.e.transferTimeout()) }
+// stageTime returns how long a stage may take. A leader that holds writes for one still answers roll calls, so nobody takes over.
+// Failures therefore add nothing to a timeout that has stretched already, as it has just after a pause of this machine.
+func (t *Transfer) stageTime() time.Duration {
+	usual := t.e.transferTimeout()
+	return min(t.patience(usual), max(usual, mostStagePatience))
+}
 
 // Offer starts a transfer to a follower, if the node has room for one more. Otherwise Group.Review is called when it has.
 // Awaited means that a change of members waits for it. It is then not spaced out, since those changes are already.
