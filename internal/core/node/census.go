@@ -91,11 +91,15 @@ func (c *census) disturb() {
 	c.answers, c.fresh, c.due = c.answers[:0], false, min(c.due, c.began+censusPatience)
 }
 
-// awaited reports whether peers are about to tell the node how long it was down or paused. Its reads would show keys that have expired meanwhile.
+// awaited reports whether peers have yet to tell the node how long it was down or paused. Its reads would show keys that have expired meanwhile.
+// That is so also while they are all silent.
 func (c *census) awaited() bool {
 	r := c.clock.Reading()
-	return !r.Sure && r.Count != r.Time && r.Time != 0 && c.asked > 0
+	return !r.Sure && r.Count != r.Time && r.Time != 0 && slices.ContainsFunc(c.roster.Peers(), c.hasClock)
 }
+
+// hasClock reports whether a machine could tell this one the time.
+func (c *census) hasClock(p *roster.Peer) bool { return p != c.roster.Self() && !p.Fenced }
 
 func (c *census) allShardsServe() bool { return c.now.Mono < c.servedUntil }
 
@@ -153,7 +157,7 @@ func (c *census) keepAnchor() {
 
 func (c *census) ask() {
 	now := c.now.Mono
-	peers := slices.DeleteFunc(slices.Clone(c.roster.Peers()), func(p *roster.Peer) bool { return p == c.roster.Self() || p.Silent() || p.Fenced })
+	peers := slices.DeleteFunc(slices.Clone(c.roster.Peers()), func(p *roster.Peer) bool { return !c.hasClock(p) || p.Silent() })
 	c.inTouch = len(peers) + 1
 	if c.wide = c.widen || len(peers) <= censusPanel; !c.wide {
 		c.env.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })

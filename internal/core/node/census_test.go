@@ -29,3 +29,25 @@ func TestANewNodeSoonKnowsByWhatTimeKeysExpire(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatWakesAloneServesNoReadUntilItHearsTheTime(t *testing.T) {
+	w := newTown(t)
+	machines := []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0), citizen(4, 0), citizen(5, 0)}
+	for _, m := range machines {
+		w.start(m, machines, atlasOf(cluster.Format9, machines))
+	}
+	w.pass(10 * time.Second)
+	all, sleeper := w.nodes, w.nodes[0]
+	w.nodes = all[1:]
+	w.pass(9 * time.Second)
+	w.nodes = all[:1]
+	w.pass(20*time.Second, func() {
+		if !sleeper.census.awaited() {
+			t.Fatalf("it serves reads by a time that is %v behind", all[1].time.Sub(sleeper.time))
+		}
+	})
+	w.nodes = all
+	if w.pass(20 * time.Second); sleeper.census.awaited() {
+		t.Error("it serves no read, though it hears its peers")
+	}
+}

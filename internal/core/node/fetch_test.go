@@ -22,15 +22,19 @@ type stuckFetcher struct {
 }
 
 type stuckTransfer struct {
-	class wire.Class
-	done  func(Fetched, error)
+	class     wire.Class
+	done      func(Fetched, error)
+	resumable bool
+	arrived   int64
 }
+
+func (t *stuckTransfer) Arrived() int64 { return t.arrived }
 
 func (t *stuckTransfer) Cancel()                                { t.done(Fetched{}, errors.New("cancelled")) }
 func (t *stuckTransfer) Hurry(class wire.Class, _ wire.Urgency) { t.class = class }
 
 func (c *stuckFetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, done func(Fetched, error)) Transfer {
-	c.sources, c.last = append(c.sources, source.ID), &stuckTransfer{request.Class, done}
+	c.sources, c.last = append(c.sources, source.ID), &stuckTransfer{class: request.Class, done: done, resumable: request.Resumable}
 	return c.last
 }
 
@@ -77,6 +81,57 @@ func TestAStandbyThatBecomesARepairKeepsWhatHasArrived(t *testing.T) {
 		if n.fetches.tick(); len(fetcher.sources) != 1 || fetcher.last.class != want {
 			t.Errorf("it has started %d times and has class %d, want once and %d", len(fetcher.sources), fetcher.last.class, want)
 		}
+	}
+}
+
+func TestARoutineSnapshotCanBeResumedOnceItIsARescue(t *testing.T) {
+	fetcher := &stuckFetcher{}
+	n := fetchingNode(t, fetcher)
+	n.fetches.onFetch(2, &wire.Fetch{Replica: 9, Bytes: 1 << 20, Urgency: wire.Urgency{Safe: cluster.ReplicationFactor}, Sources: []cluster.NodeID{2}})
+	if n.fetches.tick(); fetcher.last.class != wire.RoutineMove || !fetcher.last.resumable {
+		t.Errorf("it was asked for as %+v", fetcher.last)
+	}
+}
+
+func TestAFirstCopyLeavesASourceThatWouldGoBeforeItEnds(t *testing.T) {
+	const near, far, megabyte = 2, 3, 1_000_000
+	for name, c := range map[string]struct {
+		nearLasts, farLasts time.Duration
+		rate                int64
+		leaves              bool
+	}{
+		"in time":                    {15 * time.Second, 30 * time.Second, megabyte, false},
+		"another lasts long enough":  {8 * time.Second, 18 * time.Second, megabyte, true},
+		"a near miss from any":       {8 * time.Second, 8 * time.Second, megabyte, false},
+		"far too slow":               {25 * time.Second, 25 * time.Second, megabyte / 10, true},
+		"slow, with nowhere to turn": {25 * time.Second, time.Second, megabyte / 10, false},
+	} {
+		fetcher := &stuckFetcher{}
+		n := fetchingNode(t, fetcher)
+		n.roster.Merge([]cluster.Machine{{ID: near, Version: 9, Zone: "b", Deadline: n.time.Add(c.nearLasts)}, {ID: far, Version: 9, Zone: "a", Deadline: n.time.Add(c.farLasts)}})
+		for range 6 {
+			n.fetches.onFetch(near, &wire.Fetch{Replica: 9, Bytes: 10 * megabyte, Sources: []cluster.NodeID{near, far}})
+			n.fetches.tick()
+			n.now.Mono, n.time = n.now.Mono+time.Second/2, n.time.Add(time.Second/2)
+			fetcher.last.arrived += c.rate / 2
+		}
+		if fetcher.sources[0] != near || slices.Contains(fetcher.sources, far) != c.leaves {
+			t.Errorf("%s: the sources are %v", name, fetcher.sources)
+		}
+	}
+}
+
+func TestFirstCopiesThatRunTogetherHaveDifferentSources(t *testing.T) {
+	fetcher := &stuckFetcher{}
+	n := fetchingNode(t, fetcher)
+	reshard(n, 4)
+	n.roster.Merge([]cluster.Machine{{ID: 2, Version: 9, Zone: "b"}, {ID: 3, Version: 9, Zone: "a"}})
+	for shard := range cluster.ShardID(2) {
+		n.fetches.queue = append(n.fetches.queue, &fetch{Fetch: wire.Fetch{Shard: shard, Replica: 9, Sources: []cluster.NodeID{2, 3}}})
+		n.fetches.startFetch(n.fetches.queue[shard])
+	}
+	if !slices.Equal(fetcher.sources, []cluster.NodeID{2, 3}) {
+		t.Errorf("the sources are %v", fetcher.sources)
 	}
 }
 

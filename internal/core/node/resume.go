@@ -17,10 +17,8 @@ const (
 	resumePatience = time.Second
 )
 
-// resumable leaves out routine snapshots. They have no deadline, and are not worth the space that their sources would keep.
-func (f *fetch) resumable() bool {
-	return f.class() != wire.RoutineMove && f.Bytes >= leastResumedBytes
-}
+// resumable is true of routine snapshots too, since any may become a rescue on its way. A source keeps none that breaks while it is routine.
+func (f *fetch) resumable() bool { return f.Bytes >= leastResumedBytes }
 
 func (q *fetches) partlyFetched(shard cluster.ShardID) (source cluster.NodeID, bytes int64) {
 	if q.env.PartlyFetched == nil {
@@ -34,6 +32,9 @@ func (q *fetches) partlyFetched(shard cluster.ShardID) (source cluster.NodeID, b
 func (q *fetches) formerSource(f *fetch) (source *cluster.Machine, usable bool) {
 	id, bytes := q.partlyFetched(f.Shard)
 	if bytes == 0 || !f.resumable() {
+		return nil, false
+	}
+	if f.class() == wire.RoutineMove || slices.Contains(f.outrun, id) {
 		return nil, false
 	}
 	if bytes != f.keptBytes {

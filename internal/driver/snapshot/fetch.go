@@ -26,6 +26,8 @@ type transfer struct {
 	// wake tells the goroutine which grants chunks that one has arrived, or that the class has changed.
 	wake   chan struct{}
 	cancel func()
+	// arrived counts the bytes of data.
+	arrived atomic.Int64
 }
 
 func (s *Service) newTransfer(source *cluster.Machine, request *wire.SnapshotRequest) *transfer {
@@ -33,6 +35,8 @@ func (s *Service) newTransfer(source *cluster.Machine, request *wire.SnapshotReq
 }
 
 func (t *transfer) Cancel() { t.cancel() }
+
+func (t *transfer) Arrived() int64 { return t.arrived.Load() }
 
 func (t *transfer) Hurry(class wire.Class, urgency wire.Urgency) {
 	t.service.schedule(func(time.Duration) { t.service.scheduler.Hurry(t.job, class, urgency) })
@@ -214,6 +218,7 @@ func (in *inflow) accept(m message) error {
 		return errors.New("the source sent more than it was granted")
 	}
 	in.unread, in.bytes = m.body, in.bytes+int64(len(m.body))
+	in.arrived.Add(int64(len(m.body)))
 	s := in.service
 	s.mu.Lock()
 	now := s.now()

@@ -12,6 +12,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 // Serve answers the requests on a connection until it fails, then closes it.
@@ -182,7 +183,22 @@ func refusal(reason error) message {
 }
 
 // Write takes an empty piece for a sign that the source is still at work.
+// A routine snapshot that fails is not worth the space that its source would keep for it.
 func (o *outflow) Write(b []byte) (int, error) {
+	n, err := o.write(b)
+	if err != nil && o.isRoutine() {
+		err = errors.Join(err, table.ErrNotResumed)
+	}
+	return n, err
+}
+
+func (o *outflow) isRoutine() bool {
+	o.service.mu.Lock()
+	defer o.service.mu.Unlock()
+	return o.job.Class == wire.RoutineMove
+}
+
+func (o *outflow) write(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, o.waiter.pulse()
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -136,7 +137,7 @@ func (o Outgoing) sendResumably(link io.Writer, newest table.Format) (writeErr, 
 	kept := current.clone()
 	all.add(kept)
 	writeErr, readErr = current.content.Send(link, newest)
-	if writeErr != nil {
+	if writeErr != nil && !errors.Is(writeErr, table.ErrNotResumed) {
 		all.noteBroken(kept)
 	} else {
 		all.forget(func(s *sending) bool { return s == kept })

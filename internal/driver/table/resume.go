@@ -18,6 +18,9 @@ import (
 // that came from, it sends the rest of that one's body, and then one more table with all that has changed since.
 // What arrives is the shard as it is now, just as if the fetch had begun afresh. So no rule of replication knows of this.
 
+// ErrNotResumed is part of a link's error if the sender need not keep the snapshot for another try.
+var ErrNotResumed = errors.New("the snapshot is not kept")
+
 // Prefix identifies the first bytes of a snapshot's body.
 type Prefix struct {
 	Bytes int64

@@ -50,15 +50,21 @@ func (t *transfer) resume() {
 		return
 	}
 	t.p.w.reached[fetchResumed]++
+	t.resumed = p.share
 	t.left -= time.Duration(p.share * float64(t.takes))
 	t.unsent -= int(p.share * float64(t.size))
+}
+
+// share returns the part of the snapshot that has arrived.
+func (t *transfer) share() float64 {
+	return min(1-float64(t.left)/float64(max(t.takes, 1)), 1-float64(t.unsent)/float64(t.size), 0.99)
 }
 
 func (t *transfer) noteProgress() {
 	if !t.request.Resumable || t.done == nil || !t.p.alive() {
 		return
 	}
-	share := min(1-float64(t.left)/float64(max(t.takes, 1)), 1-float64(t.unsent)/float64(t.size), 0.99)
+	share := t.share()
 	if t.m.partials == nil {
 		t.m.partials = map[cluster.ShardID]partial{}
 	}
