@@ -153,6 +153,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Where the time goes, in the full fleet and in one cell](where-the-time-goes.md)
 - [Work for each replica](many-replicas.md)
 - [One cell, with the builds in turn](a-cell-in-turn.md)
+- [One cell, after the bugs at the limits](a-cell-after-the-limits.md)
 - [Takeovers on starved hosts](takeovers-when-starved.md)
 - [The last runs of a cell and of the fleet](the-last-runs.md)
 - [The cost of an operation](cost-at-the-peak.md)
