@@ -33,7 +33,7 @@ One that blames the request is never repeated.
   So a line now moves by pings. The price is that reads which fail for their key alone, as behind a lock, each try again by themselves.
 - The gateway's ordinary bounds of memory seemed enough. In a model-made test, 300 waiting `MGET`s of 2,000 keys had every write of 100 kB refused. Large reads now wait only in an eighth of the memory for commands.
 - Letting the last read of a pipeline wait, once the others are answered, looked harmless. But if the pipeline had a write, a library that times out sends that again.
-- `WATCH` does not wait. Its failure aborts the transaction, which no library takes for an answer.
+- `WATCH` does not wait. Its failure aborts the transaction, which no library takes for an answer. But it also [aborted the pool's next one](bugs/failed-watch-in-a-pool.md), so it waits now.
 
 ## Cost
 

@@ -19,3 +19,7 @@ It also breaks the manual's word that a failed `WATCH` gets `NOTAPPLIED`, on whi
 **Test.** `TestAFailedWatchOfRedisPyDoomsNoLaterCaller`, and for what is left, `TestOpenBugAFailedWatchAbortsTheNextCallersTransaction`.
 
 **Later.** A library's name [no longer changes anything](../patience-is-a-setting.md), so redis-py's pools fare as the others do, and its test is gone.
+
+**Later still.** The cause was that a `WATCH` failed at all. One that is alone on its connection now waits through an outage, as the read behind it would, and as on Valkey. If its client times out, that connection is closed and is in no pool.
+`TestALoneWatchOutlastsAnOutageAndDoomsNoLaterCaller` shows it. The doom is left for a connection named `impatient`, a gateway with `--hold`, and a `WATCH` with another command behind it.
+`TestOpenBugAFailedWatchAbortsTheNextCallersTransaction` and `TestRepeatingAFailedWatchMendsItsTransaction` now use that name, so that their `WATCH` still fails.

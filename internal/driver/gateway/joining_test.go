@@ -5,6 +5,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
+	"github.com/spotkv/spotkv/internal/redis/conn"
 )
 
 // These tests are of messages that are published while a SUBSCRIBE is on its way to its exchange.
@@ -119,6 +123,41 @@ func TestManyLargeMessagesOvertakeASubscribe(t *testing.T) {
 			if got := sub.read().Items[2].Text[0]; got != byte('0'+n) {
 				t.Fatalf("message %d is %c", n, got)
 			}
+		}
+	})
+}
+
+// forgetfulLeader has slow subscriptions, and never knows when a message was saved, as after a change of leader.
+type forgetfulLeader struct{ distant }
+
+func (b forgetfulLeader) Submit(calls ...router.Call) {
+	b.With(0, (*commandtest.Shard).ChangeLeader)
+	b.distant.Submit(calls...)
+}
+
+// Celery subscribes, reads the result's key, and then waits for a message unless that read has found the result.
+func TestCeleryFindsItsResultOrHearsItThoughTheLeaderChanges(t *testing.T) {
+	const result = "celery-task-meta-1"
+	shards := commandtest.NewCluster(1)
+	slow := forgetfulLeader{distant{shards, func(call router.Call) time.Duration {
+		if mentions(call, "_listen") {
+			return time.Second
+		}
+		return 0
+	}}}
+	withClients(t, shards, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+		dialSlow, stop := servePipesOver(t, slow, Options{PatientKeys: []string{conn.JobKeys}})
+		defer stop()
+		sub := dialSlow().block("subscribe " + result)
+		reader := dialSlow().block("get " + result)
+		dialSlow().block("get celery-task-meta-2").expect("nil")
+		time.Sleep(10 * time.Millisecond)
+		dial().block("multi", "set "+result+" done", "publish "+result+" done", "exec")
+		time.Sleep(3 * time.Second)
+		sub.block("ping").expect("*[$subscribe $" + result + " 1]")
+		found, heard := string(reader.read().Text), string(sub.read().Items[0].Text)
+		if found != "done" && heard != "message" {
+			t.Error("the read has found nothing, and no message has come")
 		}
 	})
 }

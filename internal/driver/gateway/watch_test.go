@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command/commandtest"
@@ -42,6 +43,7 @@ func TestRepeatingAFailedWatchMendsItsTransaction(t *testing.T) {
 			backend := &absent{Backend: commandtest.NewCluster(4)}
 			addr, _ := start(t, backend, Options{})
 			p := dial(t, addr)
+			p.do("client", "setname", "impatient")
 			backend.away.Store(true)
 			for _, command := range c.failing {
 				p.send(command)
@@ -56,4 +58,22 @@ func TestRepeatingAFailedWatchMendsItsTransaction(t *testing.T) {
 			p.expect("+OK", "+QUEUED", c.want)
 		})
 	}
+}
+
+func TestALoneWatchOutlastsAnOutageAndDoomsNoLaterCaller(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		backend := &absent{Backend: commandtest.NewCluster(4)}
+		dial, stop := servePipesOver(t, backend, Options{})
+		defer stop()
+		p := dial()
+		p.do("set", "a", "1")
+		backend.away.Store(true)
+		p.send("watch a absent")
+		time.Sleep(8 * time.Second)
+		backend.away.Store(false)
+		p.expect("+OK")
+		dial().do("set", "absent", "1")
+		p.send("multi", "incr a", "exec", "multi", "incr a", "exec")
+		p.expect("+OK", "+QUEUED", "nil", "+OK", "+QUEUED", "*[2]")
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 )
 
@@ -23,6 +24,8 @@ type fence struct {
 	owner  *pipeline
 	// onlyWrites is set if it stands for a subscription that is being made at an exchange. Reads pass that.
 	onlyWrites bool
+	// onlyPatientReads is set if it stands for such a subscription at the key of its channel's name. All else passes that.
+	onlyPatientReads bool
 	// ofOrphans is set if it stands for writes that have no client any more: see orphans.go.
 	ofOrphans bool
 	// holdsReader means that a read has waited for it.
@@ -70,6 +73,17 @@ func (fs *fences) holdWrites(tag uint64) (lift func()) {
 	return func() { fs.lift(f) }
 }
 
+// holdReadsOf raises a fence for a subscription that is being made, if its channel has the name of a patient key. Otherwise it returns nil.
+// Celery subscribes, reads the key of that name through another connection, and then waits for a message. So the read must not come first.
+func (s *Shared) holdReadsOf(channel []byte) (lift func()) {
+	if !s.patientKeys.has(channel) {
+		return nil
+	}
+	f := &fence{onlyPatientReads: true}
+	s.fences.raise(f, []uint64{cluster.Hash(channel)})
+	return func() { s.fences.lift(f) }
+}
+
 func (fs *fences) lift(f *fence) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -99,13 +113,23 @@ type fenceQuery struct {
 	upTo uint64
 	// strays means that the command has not declared the tag.
 	strays bool
+	// patient means that it may wait through an outage, and names its tags.
+	patient bool
+}
+
+// concerns reports whether a fence is for a command's kind.
+func (f *fence) concerns(q fenceQuery) bool {
+	if q.write {
+		return !f.onlyPatientReads
+	}
+	return !f.onlyWrites && (q.patient || !f.onlyPatientReads)
 }
 
 // latestOn returns the last that was raised of such fences on a tag, and of one that was found before. The caller must hold the lock.
 func (fs *fences) latestOn(tag uint64, q fenceQuery, found *fence) *fence {
 	for f := range fs.byTag[tag] {
 		isAhead := f.number <= q.upTo || (q.strays && f.halfClosed.Load())
-		holdsUp := isAhead && f.owner != q.asker && (q.write || !f.onlyWrites)
+		holdsUp := isAhead && f.owner != q.asker && f.concerns(q)
 		if holdsUp && (found == nil || f.number > found.number) {
 			found = f
 		}
@@ -162,7 +186,7 @@ func (fs *fences) firstOfClients(tag uint64) uint64 {
 	first := uint64(math.MaxUint64)
 	for _, on := range []uint64{tag, anyTag} {
 		for f := range fs.byTag[on] {
-			if !f.ofOrphans {
+			if !f.ofOrphans && !f.onlyPatientReads {
 				first = min(first, f.number)
 			}
 		}
@@ -253,7 +277,8 @@ func (p *pipeline) passesFences(o *op) bool {
 	}
 	waited := o.awaited != nil
 	if !waited || o.awaited.lifted.Load() {
-		o.awaited = p.shared.fences.await(o.hash, o.others, fenceQuery{asker: p, write: o.write, upTo: o.lastFence})
+		q := fenceQuery{asker: p, write: o.write, upTo: o.lastFence, patient: o.patient && o.hash != anyTag}
+		o.awaited = p.shared.fences.await(o.hash, o.others, q)
 	}
 	if o.awaited != nil {
 		p.fenceWait.waiting = true

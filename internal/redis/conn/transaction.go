@@ -164,13 +164,14 @@ func (c *session) unwatch(command.Args) ([]byte, error) {
 	return okReply, nil
 }
 
+// watch waits through an outage if it is alone, as a read does. Some libraries leave a connection whose WATCH has failed to their next caller.
 func (c *session) watch(args command.Args) ([]byte, error) {
 	if err := c.admitTags(command.Lookup(args[0]), args); err != nil {
 		return nil, err
 	}
 	var tokens [][]byte
 	db := c.tx.db
-	c.work(op{hash: noKeys, mayWait: c.patient}, func(call Caller, _ time.Duration) (_ []byte, err error) {
+	c.work(op{hash: noKeys, mayWait: true}, func(call Caller, _ time.Duration) (_ []byte, err error) {
 		tokens, err = command.Watch(db, args[1:], func(tag uint64, write bool, body []byte) ([]byte, error) {
 			result := call(router.Call{Tag: tag, Write: write, Body: body})
 			return result.Body, result.Err

@@ -3,6 +3,7 @@ package pubsub
 import (
 	"bytes"
 	"container/list"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,6 +68,16 @@ type member struct {
 	stage stage
 	// from, unless it is zero, is the first message that it gets while it is joining.
 	from uint64
+	// liftKey, unless it is nil, is from Options.FenceKey.
+	liftKey func()
+}
+
+// releaseKey lets the reads of its channel's key go on.
+func (m *member) releaseKey() {
+	if m.liftKey != nil {
+		m.liftKey()
+		m.liftKey = nil
+	}
 }
 
 type stage uint8
@@ -103,6 +114,9 @@ func (f *feed) join(m *member) {
 		m.subscriber.members[f]++
 	}
 	m.become(joining)
+	if t.Kind == command.Channel {
+		m.liftKey = f.hub.options.FenceKey([]byte(t.Name))
+	}
 	f.joiners = append(f.joiners, m)
 }
 
@@ -111,6 +125,7 @@ func (m *member) become(next stage) {
 	if was == next {
 		return
 	}
+	m.releaseKey()
 	switch m.stage = next; {
 	case next.counted() && !was.counted():
 		t.count(1)
@@ -196,6 +211,11 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 	call.Tag, call.Done = f.Exchange, func(r router.Result) {
 		h.mu.Lock()
 		defer h.unlock()
+		if isRefusal(r.Err) {
+			for _, m := range f.joiners {
+				m.releaseKey()
+			}
+		}
 		if r.Err == nil && take(r.Body) {
 			end()
 			f.step()
@@ -207,6 +227,12 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 		})
 	}
 	h.options.Submit(call)
+}
+
+// isRefusal reports whether a call has failed because its shard takes no writes for now. Such a shard takes no message either, and must go on serving reads.
+func isRefusal(err error) bool {
+	cause, routed := errors.AsType[*router.Error](err)
+	return routed && (cause.Parked || cause.Full)
 }
 
 func (f *feed) read() {

@@ -27,6 +27,8 @@ type Options struct {
 	After   func(time.Duration, func())
 	// Fence holds the gateway's later writes to an exchange back until it is lifted, so that no message overtakes a subscription.
 	Fence func(exchange uint64) (lift func())
+	// FenceKey may hold back later reads of the key with a channel's name, so that none of those overtakes a subscription. Otherwise it returns nil.
+	FenceKey func(channel []byte) (lift func())
 	// These bound the memory of the subscriptions, and of the unread messages.
 	SubscribedBytes, UnreadBytes int
 }

@@ -23,7 +23,8 @@ func liveBytes() int {
 func TestHeldMessagesTakeAboutWhatTheyCountFor(t *testing.T) {
 	h := New(Options{
 		Submit: func(...router.Call) {}, Format: func() cluster.Format { return cluster.BuildFormats.Newest }, Mono: func() time.Duration { return 1 },
-		After: func(time.Duration, func()) {}, Fence: func(uint64) func() { return func() {} }, SubscribedBytes: 1 << 20, UnreadBytes: 1 << 30,
+		FenceKey: func([]byte) func() { return nil },
+		After:    func(time.Duration, func()) {}, Fence: func(uint64) func() { return func() {} }, SubscribedBytes: 1 << 20, UnreadBytes: 1 << 30,
 	})
 	s := h.NewSubscriber(func() {})
 	change, _ := s.Subscribe([]command.Topic{{Kind: command.Pattern, Name: "*"}}, 0)
