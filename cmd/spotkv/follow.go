@@ -173,7 +173,10 @@ func cutOver(ctx context.Context, from follow.Source, to *follow.Target, writesS
 	if len(o.Fleeting) > 0 {
 		fmt.Printf("These could not save that by CONFIG REWRITE, and would take writes after a restart, so stop them for good: %s.\n", strings.Join(o.Fleeting, ", "))
 	}
-	fmt.Println("The cluster takes writes. Point the application at the gateways.\nThen switch the source off: a restart with other settings or flags would let it take writes.")
+	if len(o.Overridable) > 0 {
+		fmt.Printf("These would take writes after a restart with min-replicas-to-write among their flags: %s.\n", strings.Join(o.Overridable, ", "))
+	}
+	fmt.Println("The cluster takes writes. Point the application at the gateways.\nThen switch the source off: a restart with a new settings file would let it take writes.")
 	return nil
 }
 

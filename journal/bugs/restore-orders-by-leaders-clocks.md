@@ -1,19 +1,25 @@
 # A restore to a time can have a later write without an earlier one
 
-**Found by** reading, when the restore was built. **It is open.**
+**Found by** reading, when the restore was built. **It is fixed for writes through one gateway, and open for two.**
 
-**How it shows.** A client is told that `a` is saved, and then writes `b` in another shard, whose leader's clock is behind. `b` gets the earlier date, so a time between the two restores `b` without `a`.
-The two must be closer than the leaders' running times agree. That is as closely as their wall clocks do, and a node corrects itself from 50 ms on. `latest` and `now` cut at a date too. Each key's own order and every transaction are kept.
+**How it showed.** A client is told that `a` is saved, and then writes `b` in another shard, whose leader's clock is behind. `b` got the earlier date, so a time between the two restored `b` without `a`. `latest` and `now` cut at a date too.
+On real processes, with two cells whose dates were 10 ms apart, over 100 of 600 writes were dated before the last.
 
 **Why no reader can mend it.** Take two pasts. In one the clocks are right, and `b` is written before `a`. In the other `b`'s leader is behind, and `a` is acknowledged first. Both give the same feed, byte for byte.
-The moment with only `b` is true in the first, and never was in the second. To look for a quiet instant helps only if no write lies within the clocks' error, and at any real load one does.
+So the writes themselves must order their dates.
 
-So the writes themselves would have to order their dates. This is no proof that the bug cannot be fixed: the first way below would fix it, at a price. None was built, nor was a short barrier on replies in each round weighed.
+**Fix.** While the feed is on, the reply to a write has its leader's date. The gateway sends the latest with its next writes, for 100 ms, and a leader dates no change before that.
+Nothing waits. A date that is over 100 ms ahead of the leader's own is ignored, or one cell with wrong clocks would date every write.
+
+**Cost.** About six bytes in each write and its reply while the feed is on. A write may be dated up to 100 ms late, so `now` waits for that much more of the feed.
+
+**What is left.** Two services that talk to each other use two gateways, and Redis clients carry nothing from one to the other. Cells whose clocks are over 100 ms apart are not ordered either. None of these ways was built:
 
 | Way | Why not |
 |---|---|
-| Hold each reply until every leader's clock has passed its date | The nodes bound their disagreement only to 50 ms each way. That is the whole of the promised p99, on every write |
-| Have each gateway carry the latest date that it has seen to the next leader | It orders only the writes through one gateway. Two services that talk to each other use two, and Redis clients carry nothing from one to the other |
-| A backup's cut in every round | It is a write to every shard each second, gives only whole seconds, and can itself have the later write alone |
+| Hold each reply until every leader's clock has passed its date | It would fix it within a cell. But nodes bound their disagreement only to 50 ms each way, so every write would take over the promised p99 of 50 ms |
+| Do so only for writes just after each whole second, and restore only whole seconds | A tenth of the writes would wait for up to 100 ms, which breaks the same promise |
+| A barrier in each round, which holds replies until all shards have marked their place | It needs no clock. But every write then waits for the slowest of all shards, once a second, and a silent shard voids it |
+| Have each leader date by the fastest clock that it has heard of | It narrows the window to about 2 ms and a message's way, and does not close it |
 
-**Test.** `TestOpenBugAMomentHasALaterWriteWithoutAnEarlierOneIfTheLeadersClocksDiffer` shows it on a feed that it constructs. It was not seen on real processes.
+**Test.** `TestAWriteIsNotDatedBeforeOneThatItsGatewayHasConfirmed` and `moment_has_a_later_write_alone`. `two_gateways_date_a_later_write_first` is an expected failure, and so is `TestOpenBugAMomentHasALaterWriteWithoutAnEarlierOneIfTheLeadersClocksDiffer`.

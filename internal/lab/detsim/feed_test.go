@@ -2,12 +2,17 @@ package detsim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
 	"github.com/spotkv/spotkv/internal/ops/feed"
+	"github.com/spotkv/spotkv/internal/redis/command"
+	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 func TestTheFeedRebuildsEveryShard(t *testing.T) {
@@ -149,4 +154,35 @@ func TestLateChangesAreGivenUpOnlyIfTheyMayCostARescue(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader's clock is ahead, by too little to be corrected at once. A client writes to its shard, and then to another.
+func TestAWriteIsNotDatedBeforeOneThatItsGatewayHasConfirmed(t *testing.T) {
+	withFeed(t, func(s *stage) {
+		shards, ahead := s.shards(), s.leader(s.shard)
+		other := shards[slices.IndexFunc(shards, func(shard cluster.ShardID) bool { return s.leader(shard) != ahead })]
+		ahead.counter += 30 * time.Millisecond
+		var keys []string
+		for _, shard := range []cluster.ShardID{s.shard, other} {
+			keys = append(keys, "{"+s.tagIn(shard)+"}order")
+			done, write := false, txn.Request{Commands: []command.Args{command.Words("SET", keys[len(keys)-1], "paid")}, Proto: resp.RESP2}
+			g := s.gateways[0]
+			g.process.post(func() { g.coordinator.NewStream().Run([]txn.Request{write}, func([]txn.Result) { done = true }) })
+			for !done {
+				s.pass(time.Millisecond)
+			}
+		}
+		s.pass(5 * time.Second)
+		dateOf := func(key string) cluster.Millis {
+			for name, c := range s.shipper.reader.latest {
+				if name.Name == key {
+					return c.Date
+				}
+			}
+			return 0
+		}
+		if first, second := dateOf(keys[0]), dateOf(keys[1]); first == 0 || second < first {
+			fail("a later write has an earlier date", "%d follows %d", second, first)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/change"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/ops/clock"
 	"github.com/spotkv/spotkv/internal/ops/feed"
 	"github.com/spotkv/spotkv/internal/redis/command"
@@ -93,7 +94,8 @@ func AwaitNow(ctx context.Context, place Storage, o Options) (clock.Time, error)
 		if now == nil {
 			now = NowAfter(h)
 		}
-		return now.ReachedBy(h)
+		// A moment goes by dates, and one of those writes may have that of another leader, whose clock is a little ahead.
+		return now.ReachedBy(h) && h.Passes(now.header.Cut().Add(cluster.Millis(0).Add(wire.DatingSlack)))
 	})
 	switch {
 	case err != nil:

@@ -26,7 +26,8 @@ type Outcome struct {
 	// Stopped is how long this run kept both sides from taking writes.
 	Stopped time.Duration
 	// Fenced servers refuse writes. The Fleeting ones among them, which are retired, do so only until they restart.
-	Fenced, Fleeting []string
+	// The Overridable ones do so until they restart with a flag for the fence's setting.
+	Fenced, Fleeting, Overridable []string
 }
 
 // cutter is one run of a cut-over.
@@ -107,6 +108,9 @@ func (k *cutter) run(ctx context.Context, writesStopped bool) (o Outcome, err er
 		return o, fmt.Errorf("the cluster is open, but may lack keys, so do not use it yet: %w\n"+
 			"The source has them all. To start over, lower its %s by %d, and empty the cluster", err, fenceSetting, fenceHeight)
 	}
+	// This gives a master a new history, so it comes when nothing is left to compare or to undo.
+	lasting := slices.DeleteFunc(slices.Clone(o.Fenced), func(addr string) bool { return slices.Contains(o.Fleeting, addr) })
+	o.Overridable = k.from.persistAsReplicas(session, lasting)
 	return o, nil
 }
 

@@ -180,7 +180,7 @@ func TestARerunSettlesWhatAKilledCutOverLeft(t *testing.T) {
 				b.want("incr cart", ":2")
 				source.kill()
 				source.start()
-				source.want("set cart 2", "NOREPLICAS")
+				source.want("set cart 2", "READONLY")
 				return
 			}
 			source.do("debug populate 1 unsent") // of which no replica hears
@@ -489,6 +489,27 @@ func TestALargeKeyThatDiffersInOneValueStopsACutOver(t *testing.T) {
 	source.do("eval redis.set_repl(redis.REPL_NONE);return(redis.call('lset','big',7,'x')) 0")
 	wantError(t, b.cutOver(named(source), false), `differ in "big"`)
 	source.want("set cart 2", "OK")
+}
+
+func TestAFlagDoesNotLiftTheFenceAtARestart(t *testing.T) {
+	for name, goesBack := range map[string]bool{"it stays": false, "the operator has lifted it": true} {
+		t.Run(name, func(t *testing.T) {
+			b, _, source := followedServer(t)
+			must(t, b.cutOver(named(source), false))
+			source.awaitReply("save", "OK")
+			want := "READONLY"
+			if goesBack {
+				source.do("config set min-replicas-to-write 0", "config rewrite")
+				source.want("set late 1", "OK")
+				want = "OK"
+			}
+			source.kill()
+			source.args = append(source.args, "--min-replicas-to-write", "0")
+			source.start()
+			source.want("set late 2", want)
+			source.want("get cart", "1")
+		})
+	}
 }
 
 func TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart(t *testing.T) {

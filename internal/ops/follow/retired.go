@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,43 @@ func (s *Source) persist(ctx context.Context, addrs []string) (fleeting []string
 			"If nothing will start them again, pass %s", errors.Join(failures...), s.retireFlag(open))
 	}
 	return fleeting, err
+}
+
+// persistAsReplicas gives some fenced servers a second fence, for a restart with a flag that overrides the first.
+// It returns the masters that have none, such as those of a Redis cluster.
+func (s *Source) persistAsReplicas(ctx context.Context, addrs []string) (without []string) {
+	failures := atOnce(addrs, func(addr string) error {
+		found, err := s.visit(ctx, addr)
+		if err != nil {
+			return err
+		}
+		defer found.close()
+		if !found.master { // its settings name its master already
+			return nil
+		}
+		return found.persistAsReplica()
+	})
+	for i, err := range failures {
+		if err != nil {
+			without = append(without, addrs[i])
+		}
+	}
+	return without
+}
+
+// persistAsReplica saves settings by which a master is the replica of a port that nothing can listen on.
+// It stays a master until it restarts, so the CONFIG REWRITE that lifts the first fence lifts this one too.
+func (c *conn) persistAsReplica() error {
+	for _, words := range [][]string{{"MULTI"}, {"REPLICAOF", "127.0.0.1", "0"}, {"CONFIG", "REWRITE"}, {"REPLICAOF", "NO", "ONE"}} {
+		if _, err := c.do(words...); err != nil {
+			return err
+		}
+	}
+	replies, err := c.do("EXEC")
+	for _, reply := range replies.Items {
+		err = cmp.Or(err, reply.Err())
+	}
+	return err
 }
 
 // checkNoneSilent fails if a server that the source has had does not answer, and is not retired. It may be only

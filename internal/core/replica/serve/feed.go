@@ -37,6 +37,30 @@ type gatheredChange struct {
 	followed bool
 }
 
+// noteAfter takes in a write's wire.Request.After. A date that is further ahead than any right clock orders nothing, or one wrong clock would date all writes.
+func (f *Front) noteAfter(date cluster.Millis) {
+	if date.Sub(f.time+f.lead) <= wire.DatingSlack {
+		f.after = max(f.time+f.lead+f.datesAhead(), date)
+	}
+}
+
+// datesAhead returns how far ahead of its clock the node dates changes, since earlier writes have had such dates elsewhere.
+func (f *Front) datesAhead() cluster.Millis {
+	ahead := f.after - (f.time + f.lead)
+	if ahead < 0 || ahead.Sub(0) > wire.DatingSlack { // the date has been set back
+		return 0
+	}
+	return ahead
+}
+
+// feedDate returns a date that no change of this leader has passed, or zero if the feed is off.
+func (l *Leader) feedDate() cluster.Millis {
+	if !l.shard.ledger.Feed.on() {
+		return 0
+	}
+	return l.front.time + l.front.lead + l.front.datesAhead()
+}
+
 // noteCaptured follows addChanges.
 func (l *Leader) noteCaptured(call *eval.Call) {
 	captured := call.Captured
@@ -126,7 +150,7 @@ func (l *Leader) appendChange(g *gatheredChange, set []rows.Change) {
 	f := l.tip.Feed
 	c := change.Change{
 		Shard: l.shard.id, Number: f.Offset + f.Last + 1, Index: l.last + 1, Part: g.part,
-		Date: l.front.time - l.shard.trails() + g.lead, Lead: g.lead, HasLead: l.front.host.ClusterFormat() >= cluster.Format9,
+		Date: l.front.time - l.shard.trails() + g.lead + l.front.datesAhead(), Lead: g.lead, HasLead: l.front.host.ClusterFormat() >= cluster.Format9,
 	}
 	c.Followed = g.followed && c.HasLead
 	var room [96]byte

@@ -32,7 +32,10 @@ type run struct {
 	born, began time.Time
 	// clocksAwaited counts the readings that this round has asked for and not got.
 	clocksAwaited int
-	ticker        *time.Ticker
+	// clockTurns chooses, for each founded cell, the shard at which its clock is read. It moves on only after a failure,
+	// since shards that have moved to added cells go by those cells' wall clocks.
+	clockTurns map[cluster.CellID]uint32
+	ticker     *time.Ticker
 	// writing is the segment on its way to the place, or nil. written gets the outcome.
 	writing *feed.Segment
 	written chan error
@@ -67,6 +70,7 @@ type reading struct {
 	clock.Reading
 	cell  cluster.CellID
 	round int
+	turn  uint32
 	asked time.Duration
 	err   error
 }
@@ -77,7 +81,7 @@ func (r *run) now() time.Duration { return time.Since(r.born) }
 func (r *run) loop(ctx context.Context) (err error) {
 	r.pace, r.ticker = pace{longest: r.Interval, length: r.Interval}, time.NewTicker(r.Interval)
 	defer r.ticker.Stop()
-	r.born = time.Now()
+	r.born, r.clockTurns = time.Now(), map[cluster.CellID]uint32{}
 	r.beginRound()
 	for err == nil {
 		r.cutIfDue(ctx)
@@ -125,8 +129,8 @@ func (r *run) askClocks() {
 	spec := r.Cluster.Spec()
 	r.clocksAwaited = int(max(spec.Cells, 1))
 	for cell := range cluster.CellID(r.clocksAwaited) {
-		result := reading{cell: cell, round: r.rounds, asked: r.now()}
-		r.Cluster.Submit(clock.Ask(spec, r.Cluster.Format(), cell, uint32(r.rounds), func(read clock.Reading, err error) {
+		result := reading{cell: cell, round: r.rounds, turn: r.clockTurns[cell], asked: r.now()}
+		r.Cluster.Submit(clock.Ask(spec, r.Cluster.Format(), cell, result.turn, func(read clock.Reading, err error) {
 			result.Reading, result.err = read, err
 			r.inbox.Lock()
 			r.readings = append(r.readings, result)
@@ -142,6 +146,7 @@ func (r *run) takeReading(result *reading) {
 	}
 	if result.err != nil {
 		r.trouble = result.err
+		r.clockTurns[result.cell] = max(r.clockTurns[result.cell], result.turn+1)
 		return
 	}
 	r.sequencer.SetClock(result.cell, result.Reading, result.asked)
