@@ -14,6 +14,7 @@ A waiter's watch is renewed every two seconds, meets the refusal, and wakes its 
 **Cost.** A program that reads a following cluster must send `READONLY`, from format 9 on. The Go client cannot. A retired cluster's keys can be read only by `backup` or `export`.
 While a shard is down, one `INFO`, `ROLE` or `HELLO` a second may wait 250 ms.
 
-**What remains.** Subscribers stay connected and hear nothing, as on a Valkey that was made a replica of a silent master.
+**Subscribers** at first stayed connected and heard nothing, so they never dialled the address that the application had been given since. A retired shard now answers a gateway's renewal as if messages were missing, which cuts them off.
+That needs nothing new of gateways. `TestARetiredClusterCutsItsSubscribersOff` and `retired_cluster_keeps_its_subscribers` show it.
 
 **Tests.** `TestAShutClusterAnswersReadsOnlyWhileItFollowsAndIsAsked`, `TestARetiredClusterWakesItsWaitersAndIsNoMaster`, `retired_region_serves_stale_reads`, `retired_cluster_says_master_in_hello` and `retired_cluster_looks_alive`.

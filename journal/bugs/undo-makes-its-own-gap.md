@@ -10,6 +10,7 @@
 
 **Cost.** None.
 
-**What remains.** It is still a gap for `changes`, for a follower and for a restore to a later time, until the next base. To ship the key in pieces as a restore builds it, every reader would need a place for half a key.
+**What remains.** It is still a gap for `changes` and for a restore to a later time, until the next base. A follower goes on without just that request's keys.
+To ship the key in pieces as a restore builds it, every reader would need a place for half a key, and every base would have to hold those halves. `restore_of_a_large_key_makes_a_gap` is an expected failure.
 
 **Tests.** `TestAWriteThatIsTooLargeAndCannotBeRefusedNamesItsKeys`, `TestAnUndoPassesAGapThatLacksOnlyValues`, and `undo_makes_its_own_gap`.

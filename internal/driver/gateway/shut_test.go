@@ -95,6 +95,15 @@ func TestARetiredClusterWakesItsWaitersAndIsNoMaster(t *testing.T) {
 	}
 }
 
+func TestARetiredClusterCutsItsSubscribersOff(t *testing.T) {
+	c := newShutCluster(t)
+	subscriber, admin := dial(t, c.addr), dial(t, c.addr)
+	lastReply(subscriber, "subscribe orders")
+	c.enter(ingest.Retired)
+	dial(t, c.addr).write(resp.AppendCommand(nil, "subscribe", "orders")) // which spares the wait for the gateway's next renewal
+	eventually(t, "both be cut off", func() bool { return admin.infoField("connected_clients") == 1 })
+}
+
 func TestAShutClusterRepeatsTheReplyOfAWriteThatHasApplied(t *testing.T) {
 	c := newShutCluster(t)
 	client := dial(t, c.addr)

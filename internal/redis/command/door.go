@@ -88,6 +88,9 @@ func (x *Request) refusesReads(spec *Spec) bool {
 	return !x.staleReads && !isCheck && x.Format >= cluster.Format9
 }
 
+// IsRetired reports whether the shard's cluster has been cut over to another store.
+func (x *Request) IsRetired() bool { return x.Shut && x.followStage() == Retired }
+
 // followStage returns the shard's own.
 func (x *Request) followStage() Stage {
 	row, _ := x.GetRow(pactKey(x.Span))

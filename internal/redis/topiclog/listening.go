@@ -227,6 +227,9 @@ func listen(x *command.Request, args command.Args) error {
 	if news.Whole || t.Serial == 0 { // otherwise the gap shows again, in case this reply is lost
 		news.Serial = b.serial + 1
 	}
+	if x.IsRetired() { // its messages are now published in another store, so the subscribers are cut off, as by a gap
+		news.Whole = false
+	}
 	b.serial, b.dead = news.Serial, false
 	if b.Exists() && (!r.More() || x.Random().IntN(tidyChannels) == 0) {
 		e.trim(b.Expiry.Add(-command.BellLife - MessageLife)) // by the last renewal, so that an outage of the shard ages no message

@@ -41,7 +41,7 @@ type Reader struct {
 	Gather time.Duration
 	// Patience is how long the place may be unavailable.
 	Patience time.Duration
-	// Tell is given sentences for the operator.
+	// Tell is given sentences for the operator. It must be safe for concurrent use.
 	Tell func(string)
 
 	// at is the position after the batch, and saved the one in the checkpoint.
@@ -180,7 +180,7 @@ func (r *Reader) follow(ctx context.Context) error {
 			if !more {
 				return r.explain(ctx, failure())
 			}
-			if err := r.take(segment); err != nil {
+			if err := r.take(ctx, segment); err != nil {
 				return err
 			}
 			if r.reachesUntil(&segment.Header) {
@@ -217,7 +217,7 @@ func (r *Reader) explain(ctx context.Context, err error) error {
 }
 
 // take adds a segment's lines to the batch.
-func (r *Reader) take(segment *backup.Stretch) error {
+func (r *Reader) take(ctx context.Context, segment *backup.Stretch) error {
 	first := fmt.Sprintf("%016d", segment.Rank())
 	gaps := slices.DeleteFunc(segment.Gaps, func(g feed.Gap) bool { return g.Until < r.at.Since })
 	if len(gaps) > 0 && !r.SkipGaps {
@@ -234,7 +234,7 @@ func (r *Reader) take(segment *backup.Stretch) error {
 	if segment.Through > r.at.Since { // which spares a later step of the clocks from making it skip more
 		r.at.Since = 0
 	}
-	chunks, err := r.render(segment, skipped)
+	chunks, err := r.render(ctx, segment, skipped)
 	if err != nil {
 		return fmt.Errorf("segment %d: %w", segment.Number, err)
 	}

@@ -218,7 +218,7 @@ func BenchmarkLines(b *testing.B) {
 	record := change.AppendRecord(nil, &change.Record{Kind: change.Entire, Type: 1, Key: entry.Name, Body: entry.Append(nil)})
 	segment := &backup.Stretch{Segment: feed.Segment{Steps: slices.Repeat([]feed.Step{{{Records: record}}}, changes)}}
 	for b.Loop() {
-		chunks, err := new(Reader).render(segment, 0)
+		chunks, err := new(Reader).render(b.Context(), segment, 0)
 		if err = errors.Join(err, ToWriter(io.Discard)(b.Context(), "", chunks)); err != nil {
 			b.Fatal(err)
 		}

@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -81,7 +82,7 @@ type line struct {
 }
 
 // render returns the lines of a segment's steps from one on, in order. It leaves out the changes that the reading's base has.
-func (r *Reader) render(segment *backup.Stretch, from int) ([][]byte, error) {
+func (r *Reader) render(ctx context.Context, segment *backup.Stretch, from int) ([][]byte, error) {
 	steps := segment.Steps[from:]
 	chunks := make([][]byte, (len(steps)+stepsPerChunk-1)/stepsPerChunk)
 	var rendering errgroup.Group
@@ -94,7 +95,7 @@ func (r *Reader) render(segment *backup.Stretch, from int) ([][]byte, error) {
 			}
 			for n := 0; n < len(some) && err == nil; n++ {
 				// Gaps come before the first step.
-				chunks[i], err = r.appendStep(chunks[i], segment, 1+from+i*stepsPerChunk+n, some[n])
+				chunks[i], err = r.appendStep(ctx, chunks[i], segment, 1+from+i*stepsPerChunk+n, some[n])
 			}
 			return err
 		})
@@ -112,7 +113,7 @@ func sizeOf(steps []feed.Step) (size int) {
 	return size
 }
 
-func (r *Reader) appendStep(dst []byte, segment *backup.Stretch, number int, step feed.Step) ([]byte, error) {
+func (r *Reader) appendStep(ctx context.Context, dst []byte, segment *backup.Stretch, number int, step feed.Step) ([]byte, error) {
 	var records []change.Record
 	for i := range step {
 		c := &step[i]
@@ -133,18 +134,19 @@ func (r *Reader) appendStep(dst []byte, segment *backup.Stretch, number int, ste
 	if len(records) > 1 {
 		l.txn = string(request)
 	}
+	rebuilt := r.rebuildingOf(segment, number-1, records)
 	for i := range records {
 		record := &records[i]
 		if !r.matches(record.Key) {
 			continue
 		}
-		if record.Kind == change.Renamed && !r.SkipGaps && (r.Keyed || !r.matches(record.Body[min(1, len(record.Body)):])) {
-			return nil, fmt.Errorf("%w: a large collection was renamed to %.128q, and its value is only in the lines of its old key.\n"+
-				"Pass --skip-gaps to get a rename line and go on. Then read that key from the cluster", ErrGap, record.Key)
-		}
 		l.position = string(appendPadded(append(request, '-'), uint64(i), 8))
 		var err error
-		dst, err = r.appendRecord(dst, &l, record)
+		if rebuilt.replaces(record) {
+			dst, err = rebuilt.appendKey(ctx, dst, l, record)
+		} else {
+			dst, err = r.appendRecord(dst, &l, record)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("the record of %.80q: %w", record.Key, err)
 		}

@@ -53,7 +53,7 @@ func TestAFailedBatchNamesItsLongestLine(t *testing.T) {
 }
 
 // Release 0.10 wrote such a record for every collection with rows of its own.
-func TestARenameWithoutItsValueStopsAReaderThatLacksTheOldKey(t *testing.T) {
+func TestARenameThatNoBaseRebuildsStopsAReaderThatLacksTheOldKey(t *testing.T) {
 	s := newSource(t)
 	s.do("set", "other", "1")
 	renamed := change.Record{Kind: change.Renamed, Type: uint8(command.HashEntry), DB: 3, Key: []byte("order"), Body: []byte("\x00cart")}
