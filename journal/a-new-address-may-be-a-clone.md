@@ -31,9 +31,14 @@ The chosen rule needs no new format. Every release reads a vote's "old disk", an
 
 A DMI UUID or a network card is no proof, since a hypervisor can keep both for a clone. An instance id alone is none either: clones can be attached to the same instances.
 
-The suspicion must outlast a restart, since the node stores its new address at once, and a snapshot of 0.9 gains its facts at its first start. A planted bug forgets it.
+The suspicion must outlast a restart, since the node stores its new address at once. A planted bug forgets it.
 
-In all else the node acts as on a copy: it grants no claim, its progress is not held against its original, and it is the twin that gives way. It does claim its own stop record, so one node that moves resumes as before.
+In all else the node acts as on a copy: it grants no claim, and its progress is not held against its original. It does claim its own stop record, so one node that moves resumes as before.
+
+The first form had two flaws, which a model found by reading it again:
+
+- It took the facts from the store's file. A snapshot of 0.9 gains those at its first start, so a clone whose first start failed passed for identified at its second. The node's record now says so, beside the address that it is about.
+- A disk under suspicion gave way to any twin, even to a known copy of itself. It now does so only to a twin that is under no suspicion. Two suspects both stay until a majority or an operator decides.
 
 ## Cost
 

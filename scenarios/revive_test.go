@@ -76,9 +76,8 @@ func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived
 	}
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
-		// From 0.10 on an unpacked directory is known to be a copy, so it needs what the manual asks of a cluster of those.
-		options := node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20), TrustCopy: contents.Seal != 0}
-		options.DiskIdentified = true // the sample's nodes had other addresses, which these names stand for
+		// The unpacked directories are copies, and start at new addresses. So they need what the manual asks of a cluster of those.
+		options := node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20), TrustCopy: true}
 		n, err := node.New(options, node.Env{
 			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler), Kernel: cluster.Kernel{Synchronized: true},

@@ -11,3 +11,6 @@
 **Cost.** Such a node that has only changed its address sends a small message every 2 s, until another machine joins.
 
 **Test.** `TestTwinsMeetThoughTheirCellHasNoOtherMachine`, which failed before. Both seeds pass with the change.
+
+**Twins that both have new addresses** still stayed (seed 33578390190). The address on the disk then leads to neither. Each twin writes its own address in its cell's row of the atlas, so a lone node now looks there too.
+`TestLoneTwinsMeetThoughBothHaveNewAddresses` failed before. The seed itself no longer draws that story.

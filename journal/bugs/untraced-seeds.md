@@ -94,7 +94,7 @@ Two of those failed:
 
 | Seed | Commit | What failed | Cause |
 |---|---|---|---|
-| 33578390190 | `bc6012a0` | Two machines run as one node | Open. [Lone twins](lone-twins.md) in a cell that was still gathering machines, whose addresses were then swapped. Neither holds a replica. It passes in four deals on later code, by luck |
+| 33578390190 | `bc6012a0` | Two machines run as one node | Mended. [Lone twins](lone-twins.md) in a cell that was still gathering machines, whose addresses were then swapped. Neither holds a replica. A directed story shows it |
 | 33580230828 | `9eac9a09` | No leader | Mended. [Newcomers awaited machines that had left before they joined](orderly-reboot-waits-for-others.md) |
 
 ## The four open seeds of `e31ddf73`, on later code

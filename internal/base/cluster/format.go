@@ -40,7 +40,7 @@ const Format8 Format = 8
 //   - a body's flag for stale reads, and the refusal of other reads by a shard that follows
 //   - the feed's edits of long strings, and a follower's edits that no limit on a key refuses
 //   - the traces of writes to Sidekiq's queues, and the command _late
-//   - the era that a replica refutes in its messages
+//   - the era that a replica refutes in its messages, the shards that a report refuses, and the admissions that twins compare
 const Format9 Format = 9
 
 // Formats is the range that a release can work in.

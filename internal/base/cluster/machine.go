@@ -64,6 +64,7 @@ type laterFields struct {
 	Copy        bool   `cbor:"copy,omitempty"`
 	MereCopy    bool   `cbor:"mere_copy,omitempty"`
 	Readdressed bool   `cbor:"readdressed,omitempty"`
+	Identified  bool   `cbor:"identified,omitempty"`
 }
 
 func (m *Machine) later() laterFields {
@@ -129,6 +130,12 @@ func (m *Machine) Readdressed() bool { return m.later().Readdressed }
 
 // SetReaddressed is for the machine's owner.
 func (m *Machine) SetReaddressed(is bool) { m.editLater(func(l *laterFields) { l.Readdressed = is }) }
+
+// Identified reports whether the run that stored this record had facts of its disk which no clone can share. Gossip leaves it out.
+func (m *Machine) Identified() bool { return m.later().Identified }
+
+// SetIdentified is for the machine's owner.
+func (m *Machine) SetIdentified(is bool) { m.editLater(func(l *laterFields) { l.Identified = is }) }
 
 // OwnDeadline is Deadline by the clock on the machine's own frames, however wrong that is.
 func (m *Machine) OwnDeadline() Millis { return m.later().OwnDeadline }

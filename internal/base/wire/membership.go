@@ -42,6 +42,8 @@ type Pong struct {
 	Latest *Lag `cbor:"5,keyasint,omitempty"`
 	// Admitted answers Ping.ReplyTo with the sender's replicas whose votes count.
 	Admitted []AdmittedReplica `cbor:"6,keyasint,omitempty"`
+	// LastAdmitted is only for the sender's twin. It has the replicas whose last applied admission names the sender's disk, doubtful or not. It needs Format9.
+	LastAdmitted []AdmittedReplica `cbor:"10,keyasint,omitempty"`
 	// The keys 7 to 9 are retired.
 	Clock *cluster.Reading `cbor:"20,keyasint,omitempty"`
 }
@@ -53,6 +55,8 @@ type AdmittedReplica struct {
 	History cluster.History `cbor:"3,keyasint,omitzero"`
 	// Seal is that of its disk. Before format 8 it is left out.
 	Seal cluster.Seal `cbor:"4,keyasint,omitempty"`
+	// Token is the index of its admission. Only Pong.LastAdmitted has it.
+	Token uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Suspect asks a node to check a machine that has stopped answering the sender.

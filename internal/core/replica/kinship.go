@@ -112,12 +112,15 @@ func (k *kinship) halt(r *Replica) {
 
 // Halts reports whether a shard's requests must go unanswered, since its replica has lately heard of a history that has passed its own by.
 func (h *Host) Halts(shard cluster.ShardID) bool {
-	if h.now >= h.haltedUntil {
+	if !h.HaltsAny() {
 		return false
 	}
 	r := h.Replica(shard)
 	return r != nil && h.now < r.kinship.haltedUntil
 }
+
+// HaltsAny reports whether Halts may hold for some shard.
+func (h *Host) HaltsAny() bool { return h.now < h.haltedUntil }
 
 // strayHistory is what a replica without a leader tells the planner. One that has applied past another history's revival has
 // passed that by, though it cannot change its configuration to show it.

@@ -59,6 +59,9 @@ func (r *Replica) Copied() bool {
 	return v.doubt != 0 && v.doubt&blankBit == 0 && !r.host.TrustCopy && (r.host.Readdressed || v.hasOtherSeal())
 }
 
+// knownCopy leaves out the disks that only may be clones.
+func (r *Replica) knownCopy() bool { return r.Copied() && r.voice.hasOtherSeal() }
+
 // hasOtherSeal reports whether a doubtful replica's last admission names another disk.
 func (v *voice) hasOtherSeal() bool { return v.weigh(v.r.ID(), v.doubt, 0) != 0 }
 

@@ -202,7 +202,7 @@ func (w *world) doMachine(verb string, m *machine) {
 		otherAnswers := func(id cluster.NodeID, _ wire.AdmittedReplica) bool {
 			return id != h.self().ID && !h.Roster.Get(id).Silent()
 		}
-		w.say("%s would outbid a twin: %t", m.Addr, h.Needed(otherAnswers))
+		w.say("%s would outbid a twin: %t", m.Addr, h.Needed(otherAnswers, func(wire.AdmittedReplica) bool { return false }))
 	case "remembered":
 		w.say("%s remembers replies: %t", m.Addr, h.Census().Usage.Remembered > 0)
 	case "jobs":

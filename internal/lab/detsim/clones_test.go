@@ -2,8 +2,13 @@ package detsim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
 const cloneLeads = "a clone has elected a leader"
@@ -57,6 +62,63 @@ func TestClonesThatNothingTellsApartRollNoWriteBack(t *testing.T) {
 				s.count(2)
 				s.unobserved = false
 			})
+		})
+	}
+}
+
+// The snapshots are from a release that recorded no facts. Their clones can read a cloud's ids, but have nothing to compare those with.
+func TestFactsThatOnlyACloneHasRecordedProveNothing(t *testing.T) {
+	inCellOfSix(t, func(s *stage) {
+		all := s.running()
+		for _, m := range all {
+			m.anonymous = true
+		}
+		s.cutPowerOf(all)
+		clones := s.cloneAll(snapshot(all))
+		for _, m := range clones {
+			m.anonymous = false
+		}
+		mend := s.sever(append(hostsOf(clones), &s.operator.host)...)
+		for range 2 {
+			s.cutPowerOf(clones)
+			if leadsAny(clones) {
+				fail(cloneLeads, "behind a cut")
+			}
+		}
+		s.vanish(clones...)
+		mend()
+		s.seeds.fixed, s.unobserved = []string{all[0].facts.Addr}, false
+	})
+}
+
+// After a power loss one machine returns at a new address, beside an older copy of its disk. Neither can be admitted yet.
+func TestADiskAtANewAddressDoesNotGiveWayToItsCopy(t *testing.T) {
+	for _, copyFirst := range []bool{false, true} {
+		inCellOfSix(t, func(s *stage) {
+			all, m := s.running(), s.voters(s.shard)[0]
+			image, id := m.image.clone(), m.id
+			s.count(1)
+			for _, other := range all {
+				s.crash(other)
+			}
+			s.unobserved = true
+			readdress([]*machine{m})
+			others := slices.DeleteFunc(slices.Clone(all), func(other *machine) bool { return other == m })
+			starts := []*machine{others[0], m, s.makeTwin(m, image)}
+			if copyFirst {
+				slices.Reverse(starts[1:])
+			}
+			for _, next := range starts {
+				s.boot(next)
+				s.pass(2 * time.Second)
+			}
+			s.pass(20 * time.Second)
+			if m.id != id {
+				fail("an original has given way to its copy", "%s", m.name)
+			}
+			s.cutPowerOf(others[1:])
+			s.count(2)
+			s.unobserved = false
 		})
 	}
 }
@@ -124,4 +186,21 @@ func TestNewAddressesRaiseNoDoubtWithoutAReboot(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader's twin answers it with another history, which no planner hears of. The leader then takes no request.
+func TestAShardThatRefusesRequestsBesideATwinIsNotCalledHealthy(t *testing.T) {
+	inCellOfSix(t, func(s *stage) {
+		m, via := s.leader(s.shard), s.gateways[0]
+		theirs := s.ledger(s.shard).newest().History()
+		theirs.Revivals = []cluster.Revival{{Shard: s.shard, From: theirs.Version - 1, At: 1, Index: 1 << 40}}
+		f := &wire.Frame{Header: wire.Header{Cluster: s.spec.ID, From: m.id, Boot: m.node.Self().Boot + 1, Wall: epoch.Add(s.now)}}
+		f.Control = []wire.Control{&wire.Pong{Admitted: []wire.AdmittedReplica{{Shard: s.shard, Version: theirs.Version, History: theirs}}}}
+		via.process.deliver(m.process, f, "")
+		s.pass(3 * time.Second)
+		status := insist[*wire.CellStatus](s.world, s.plannerOf(0), &wire.StatusQuery{})
+		if status.Shards.Unavailable == 0 || !strings.Contains(status.Troubles[0].Why, "second history") {
+			fail("a shard that serves nothing is called healthy", "%+v", status.Shards)
+		}
+	})
 }

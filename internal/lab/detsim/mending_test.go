@@ -102,6 +102,10 @@ func TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
 		w.foundAndSettle()
 		w.startTraffic()
 		members := w.members(0)
+		for i := range 8 {
+			w.call(w.gateways[0], &key{name: fmt.Sprint("row", i)}, request{verb: "SET", value: "old"})
+		}
+		w.pass(time.Second)
 		w.kill(members[4])
 		for i := range 100 {
 			w.call(w.gateways[0], &key{name: fmt.Sprint("row", i%8)}, request{verb: "SET", value: strings.Repeat("v", 4000)})
@@ -115,6 +119,13 @@ func TestOpenBugAHoleInFourReplicasLosesWhatTheFifthMissed(t *testing.T) {
 		}
 		w.boot(members[4])
 		mended = w.await(healTime, w.noBadBlocks)
+		s := &stage{world: w, near: w.gateways[0]}
+		for i := range 8 {
+			reply, err := s.awaitWrite(0, 0, []string{"GET", fmt.Sprint("row", i)})
+			if err == nil && len(reply.Text) != 4000 {
+				t.Errorf("row%d reads as %q", i, reply.Text)
+			}
+		}
 	})
 	if !mended {
 		t.Skip("expected to fail (journal/bugs/shared-hole-and-a-laggard.md): the hole stays")
