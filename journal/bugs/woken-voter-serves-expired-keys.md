@@ -6,8 +6,10 @@
 
 **Cause.** After a pause a node answers no read until its peers have told it the time. It took "I have asked nobody" for "there is nobody to ask", and it asks no peer that is silent.
 
-**Fix.** It waits as long as its cell has any other machine.
+**Fix.** A node whose time trails answers only for shards that have no other voter. The terms say that those expire late.
 
-**Cost.** A parked shard's last holder serves no read after a pause until it hears its peers again.
+**A wrong first fix** had it wait as long as its table listed any other machine. A second tester found that a cell's last machine then served no read again after one pause, since the table lists machines that are gone (`last_machine_stops_reading_after_a_pause`).
 
-**Test.** `TestANodeThatWakesAloneServesNoReadUntilItHearsTheTime` served by a time 7.8 s behind without the fix.
+**Cost.** None is known.
+
+**Test.** `TestANodeThatWakesAloneAnswersOnlyAsAShardsLastVoter`. Its first form served by a time 7.8 s behind without the fix.

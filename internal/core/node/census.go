@@ -91,15 +91,14 @@ func (c *census) disturb() {
 	c.answers, c.fresh, c.due = c.answers[:0], false, min(c.due, c.began+censusPatience)
 }
 
-// awaited reports whether peers have yet to tell the node how long it was down or paused. Its reads would show keys that have expired meanwhile.
-// That is so also while they are all silent.
-func (c *census) awaited() bool {
+// trails reports whether the node has yet to learn how long it was down or paused. Its reads would show keys that have expired meanwhile.
+func (c *census) trails() bool {
 	r := c.clock.Reading()
-	return !r.Sure && r.Count != r.Time && r.Time != 0 && slices.ContainsFunc(c.roster.Peers(), c.hasClock)
+	return !r.Sure && r.Count != r.Time && r.Time != 0
 }
 
-// hasClock reports whether a machine could tell this one the time.
-func (c *census) hasClock(p *roster.Peer) bool { return p != c.roster.Self() && !p.Fenced }
+// awaited reports whether peers are about to tell it that.
+func (c *census) awaited() bool { return c.trails() && c.asked > 0 }
 
 func (c *census) allShardsServe() bool { return c.now.Mono < c.servedUntil }
 
@@ -157,7 +156,7 @@ func (c *census) keepAnchor() {
 
 func (c *census) ask() {
 	now := c.now.Mono
-	peers := slices.DeleteFunc(slices.Clone(c.roster.Peers()), func(p *roster.Peer) bool { return !c.hasClock(p) || p.Silent() })
+	peers := slices.DeleteFunc(slices.Clone(c.roster.Peers()), func(p *roster.Peer) bool { return p == c.roster.Self() || p.Silent() || p.Fenced })
 	c.inTouch = len(peers) + 1
 	if c.wide = c.widen || len(peers) <= censusPanel; !c.wide {
 		c.env.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })

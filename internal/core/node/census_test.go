@@ -30,7 +30,7 @@ func TestANewNodeSoonKnowsByWhatTimeKeysExpire(t *testing.T) {
 	}
 }
 
-func TestANodeThatWakesAloneServesNoReadUntilItHearsTheTime(t *testing.T) {
+func TestANodeThatWakesAloneAnswersOnlyAsAShardsLastVoter(t *testing.T) {
 	w := newTown(t)
 	machines := []cluster.Machine{citizen(1, 0), citizen(2, 0), citizen(3, 0), citizen(4, 0), citizen(5, 0)}
 	for _, m := range machines {
@@ -41,13 +41,22 @@ func TestANodeThatWakesAloneServesNoReadUntilItHearsTheTime(t *testing.T) {
 	w.nodes = all[1:]
 	w.pass(9 * time.Second)
 	w.nodes = all[:1]
-	w.pass(20*time.Second, func() {
-		if !sleeper.census.awaited() {
-			t.Fatalf("it serves reads by a time that is %v behind", all[1].time.Sub(sleeper.time))
-		}
-	})
+	w.pass(20 * time.Second)
+	sleeper.host.Found(0, cluster.NewConfig(machines))
+	sleeper.host.Found(1, cluster.NewConfig(machines[:1]))
+	w.pass(time.Second)
+	w.endCheckpoint()
+	answers := func(shard cluster.ShardID) bool {
+		return !sleeper.census.awaited() && !sleeper.leavesReadsToOthers(shard)
+	}
+	if answers(0) {
+		t.Error("it answers beside other voters, by a time that lacks its pause")
+	}
+	if !answers(1) {
+		t.Error("it does not answer for a shard that has no other voter")
+	}
 	w.nodes = all
-	if w.pass(20 * time.Second); sleeper.census.awaited() {
-		t.Error("it serves no read, though it hears its peers")
+	if w.pass(20 * time.Second); !answers(0) {
+		t.Error("it does not answer, though it hears its peers")
 	}
 }

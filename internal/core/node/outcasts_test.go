@@ -26,6 +26,8 @@ type town struct {
 	mail  []letter
 	// awaitSpare is an option of the nodes that start.
 	awaitSpare bool
+	// endCheckpoint ends the latest checkpoint of any node. None ends by itself.
+	endCheckpoint func()
 }
 
 type letter struct {

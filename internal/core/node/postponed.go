@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -47,9 +48,24 @@ func (n *Node) serve(from cluster.NodeID, q *wire.Request) {
 	case n.halts(q.Shard) || n.rivalry.silenced():
 	case !q.Write && n.census.awaited():
 		n.postponed.keep(from, q)
+	case !q.Write && n.leavesReadsToOthers(q.Shard):
 	default:
 		n.host.Serving.Serve(from, q)
 	}
+}
+
+// leavesReadsToOthers reports whether a node that hears no peer must not answer a shard's reads, since its time trails.
+// The other voters may still reach the gateway. A shard's only voter answers all the same.
+func (n *Node) leavesReadsToOthers(shard cluster.ShardID) bool {
+	if !n.census.trails() {
+		return false
+	}
+	r := n.host.Replica(shard)
+	if r == nil {
+		return false
+	}
+	config := r.Config()
+	return !slices.Equal(config.VoterNodes(), []cluster.NodeID{n.Self().ID})
 }
 
 // servePostponed serves the reads that have waited, once the node knows the time.

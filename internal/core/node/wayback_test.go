@@ -59,4 +59,6 @@ func TestOpenBugALongShutdownClosesTheWayBack(t *testing.T) {
 }
 
 // Checkpoint is for a town that runs long enough for its probes of the disk to add up.
-func (*town) Checkpoint(_ []disk.LogRecord, _ []disk.ShardChanges, _ func()) {}
+func (w *town) Checkpoint(_ []disk.LogRecord, _ []disk.ShardChanges, done func()) {
+	w.endCheckpoint = done
+}
