@@ -10,7 +10,7 @@ With 5,100 replicas a node, the same seed failed 941 requests in one run and 78 
 A model tester had blamed the turns of idle elections, which came faster the longer their queue was. A profile of the five seconds after the loss, and a reading of the way that a pre-vote takes, found three causes:
 
 1. **A waiting request's pre-vote stood in the queue of the idle ones.** Its campaign began at once, as the comments promised. But every pre-vote goes through its node's window for repeated messages, which passes 32 in two round trips. And a voter that has campaigned for a while declines roll calls, so no takeover helped.
-2. **Waiting cost more than electing.** Every replica that awaited a turn was visited every 5 ms. Visits were 24% of the nodes' processor time, and the campaigns themselves 5%.
+2. **Waiting cost more than electing.** Every replica that awaited a turn was visited every 5 ms. Visits were about a fifth of the nodes' processor time, and starting the campaigns 5%.
 3. **Nothing bounded the work by what the cell could bear.** Campaigns, stand-ins and promotions each had a time by which to end. So a longer queue meant a higher rate. Each urgent campaign also took 63 idle ones of its team along for free.
 
 ## The options

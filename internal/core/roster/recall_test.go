@@ -13,9 +13,9 @@ func TestAMachineThatHasPausedDoesNotWaitBehindALostPool(t *testing.T) {
 	const paused = cluster.NodeID(4)
 	m := newMesh()
 	m.run(20*time.Second, m.kill(slices.Concat(pool(1), pool(2))...))
-	m.run(2500*ms, m.kill(paused))
+	m.run(time.Second, m.kill(paused))
 	m.wantVerdicts(t)
 	delete(m.dead, paused)
-	m.run(2*time.Second, nil)
+	m.run(1500*ms, nil)
 	m.wantVerdicts(t)
 }
