@@ -193,6 +193,7 @@ func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, don
 
 func (fetcher) Cancel()                        {}
 func (fetcher) Hurry(wire.Class, wire.Urgency) {}
+func (fetcher) State() []byte                  { return nil }
 func (fetcher) Arrived() int64                 { return 0 }
 
 func (r *revived) Spec() cluster.Spec { return r.spec }

@@ -26,9 +26,11 @@ type stuckTransfer struct {
 	done      func(Fetched, error)
 	resumable bool
 	arrived   int64
+	state     []byte
 }
 
 func (t *stuckTransfer) Arrived() int64 { return t.arrived }
+func (t *stuckTransfer) State() []byte  { return t.state }
 
 func (t *stuckTransfer) Cancel()                                { t.done(Fetched{}, errors.New("cancelled")) }
 func (t *stuckTransfer) Hurry(class wire.Class, _ wire.Urgency) { t.class = class }

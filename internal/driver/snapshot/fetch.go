@@ -28,6 +28,8 @@ type transfer struct {
 	cancel func()
 	// arrived counts the bytes of data.
 	arrived atomic.Int64
+	// staged is nil until the snapshot has a place on the disk.
+	staged atomic.Pointer[Staged]
 }
 
 func (s *Service) newTransfer(source *cluster.Machine, request *wire.SnapshotRequest) *transfer {
@@ -37,6 +39,13 @@ func (s *Service) newTransfer(source *cluster.Machine, request *wire.SnapshotReq
 func (t *transfer) Cancel() { t.cancel() }
 
 func (t *transfer) Arrived() int64 { return t.arrived.Load() }
+
+func (t *transfer) State() []byte {
+	if staged := t.staged.Load(); staged != nil {
+		return (*staged).State()
+	}
+	return nil
+}
 
 func (t *transfer) Hurry(class wire.Class, urgency wire.Urgency) {
 	t.service.schedule(func(time.Duration) { t.service.scheduler.Hurry(t.job, class, urgency) })
@@ -54,6 +63,7 @@ func (s *Service) Fetch(source cluster.Machine, request wire.SnapshotRequest, do
 		defer s.running.Done()
 		defer cancel()
 		staged := s.options.Stage(&request)
+		t.staged.Store(&staged)
 		state, err := t.receive(ctx, source, request, staged)
 		result := node.Fetched{State: state, Rows: staged}
 		if err != nil {

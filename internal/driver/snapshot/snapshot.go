@@ -46,6 +46,8 @@ type Sink interface {
 type Staged interface {
 	disk.Staged
 	Sink
+	// State returns the shard's state, or nil until that has arrived. It is called while Receive runs.
+	State() []byte
 }
 
 // Options connects a Service to its node.

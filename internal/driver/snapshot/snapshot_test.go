@@ -305,3 +305,5 @@ func TestSenderWithSlowReceiversTakesMore(t *testing.T) {
 		took(t, r.start(0, 1, wire.Repair))
 	})
 }
+
+func (*sink) State() []byte { return nil }

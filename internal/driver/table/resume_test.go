@@ -73,7 +73,7 @@ func TestAFetchThatIsInterruptedEndsWithTheShardAsItIsThen(t *testing.T) {
 				stream = stream[:len(stream)/2+random.IntN(len(stream)/2)]
 			}
 			file := &memFile{}
-			arrived, err := NewWriter(file, Newest, nil).Resume(bytes.NewReader(stream), func(n int64) io.Reader { return bytes.NewReader(kept[:n]) })
+			arrived, err := NewWriter(file, Newest, nil).Resume(bytes.NewReader(stream), func(_ []byte, n int64) io.Reader { return bytes.NewReader(kept[:n]) })
 			if try == 3 {
 				must(t, err)
 				if !maps.Equal(liveRows(t, arrived), liveRows(t, s)) || !bytes.Equal(arrived.State, s.State) {

@@ -129,11 +129,12 @@ func rowSender(w io.Writer, format Format) func(key, value []byte) error {
 
 // Receive writes the tables of a snapshot that is the whole of a stream. It refuses a format later than the writer's.
 func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
-	return w.Resume(stream, func(int64) io.Reader { return bytes.NewReader(nil) })
+	return w.Resume(stream, func([]byte, int64) io.Reader { return bytes.NewReader(nil) })
 }
 
 // Resume is Receive for a receiver that has offered a Prefix. Kept returns its first bytes, as many as the sender has left out.
-func (w *Writer) Resume(stream io.Reader, kept func(skipped int64) io.Reader) (*Snapshot, error) {
+// It is called before any rows arrive, with the snapshot's state.
+func (w *Writer) Resume(stream io.Reader, kept func(state []byte, skipped int64) io.Reader) (*Snapshot, error) {
 	r := receivers.Get().(*bufio.Reader)
 	defer receivers.Put(r)
 	r.Reset(stream)
@@ -141,7 +142,7 @@ func (w *Writer) Resume(stream io.Reader, kept func(skipped int64) io.Reader) (*
 	if err != nil {
 		return nil, err
 	}
-	start := kept(h.Skipped)
+	start := kept(h.State, h.Skipped)
 	if h.Skipped > 0 {
 		r = bufio.NewReaderSize(io.MultiReader(start, r), readAhead)
 	}

@@ -60,7 +60,19 @@ func (as *Arrivals) of(order *wire.Fetch) *arrival {
 
 // aim has the snapshot be as late as an order would like, which makes the entries before that needless.
 func (as *Arrivals) aim(a *arrival, order *wire.Fetch) {
-	least := max(order.MinIndex, order.Applied)
+	as.startAt(a, max(order.MinIndex, order.Applied))
+}
+
+// Reaches takes in the index of the snapshot that is on its way. A pledge that went only by the index which was asked for would
+// have its leader hold writes until the copy ends: for entries that the snapshot has anyway, and that the log may no longer have.
+func (as *Arrivals) Reaches(order *wire.Fetch, index uint64) {
+	if a := as.of(order); a != nil {
+		as.startAt(a, max(a.least, min(index, order.Applied)))
+	}
+}
+
+// startAt has the tail follow an index. A pledge is never taken back.
+func (as *Arrivals) startAt(a *arrival, least uint64) {
 	if a.pledged {
 		least = max(least, a.least)
 		passed := min(least, a.reach()) - a.least
