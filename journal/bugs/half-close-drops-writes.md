@@ -20,3 +20,16 @@ A batch that takes 0.4 s also ends the service. Every such refusal is `NOTAPPLIE
 
 **Test.** `TestAPipelineIsServedAfterItsClientHasEndedItsInput`, `TestAClientThatHasClosedGetsOneWriteAtMost`, `TestAHalfClosedClientsWritesDoNotFollowItsLaterOnes` and `half_close_drops_writes`.
 The simulation's sockets now tell an end from a reset, so its closes go this way too. One older test had to allow that first write: see [the changed tests](../changed-tests/half-close.md).
+
+## On a busy gateway
+
+Beside four clients that read as fast as they could, ten of ten half-closed pipelines of 5,000 `SET`s were cut short (`half_close_on_a_busy_gateway`). There were two causes.
+
+- **The table of uses.** Any other key in a tag's slot counted as a use. A bucket now has eight places, each with 16 more bits of its tag, and a new tag takes the oldest place. So a false match needs eight other tags in one of 32,768 buckets since the end of input.
+  The table has 2 MiB, where it had 0.5. To note a use of a random tag takes about 60 ns.
+- **An end that finds a batch in flight** counted as a close, unless the connection was blind. On a busy gateway another connection's input has the end seen at just such a moment. It now counts as a half-close too if a whole window of commands is waiting, and the batch has several tags. A call on one tag is still given up at once.
+
+I took the table for the only cause, and seven or eight of ten still failed with it mended. A line in the log at each hang-up showed the second. With both, 30 of 30 applied whole.
+
+A pipeline of under 1,024 commands whose end comes after its first batch has begun still has only 100 ms for that batch.
+`TestNoUseOfAnotherConnectionIsMissed`, `TestAHalfClosedPipelineIsServedBesideMuchOtherTraffic` and `TestALongPipelineIsServedThoughItsEndComesOnceItsFirstBatchHasBegun` are its tests.

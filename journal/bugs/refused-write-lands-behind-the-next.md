@@ -20,3 +20,6 @@
 **Test.** `TestAWorkersWriteThatMetALimitDoesNotLandBehindTheNext`, its plant, and `test/faults/refused_write_lands_behind_the_next.py`. Both tests failed before the fix.
 
 **Later.** The case of the cut-over was run at last, with pipelines of 2, 4 and 40 writes, and did not show (`TestAWriteThatAShutShardHasRefusedDoesNotLandBehindTheNext`). A short pipeline sends no later write before it has the refusal. In a long one, none landed while the first was refused.
+
+That test could not have failed, since its gateway always recalled the transaction. It now also lets only the tries land. With a planted bug, by which a shut shard refuses only its own write, the first write then lands behind 39 later ones. The product passes.
+The reason is that a refused write never shares a commit with an applied one. One shard refuses all of a call's writes alike. A shut shard fails its share of a transaction as a whole. And a pipeline in rounds sends nothing behind a patient write that has no answer. So this bug is ruled out.

@@ -15,3 +15,6 @@ The median took 1.2 to 1.6 s, as in 0.10, so that script still fails on both. It
 **Cost.** For those 10 s, each write to the shard holds its caller, and all who share its connection, for 2.5 s. After them Jedis can hide a refusal as before.
 
 **Test.** `TestAWriteHasItsWholeHoldOnAShardThatIsFailing`, `TestAWriteFailsFastOnceItsShardIsDownForLongerThanAStall`, `write_is_refused_before_its_hold` and `down_shard_fails_the_other_shards`. The router's older tests of failing fast now use reads.
+
+**Later.** Jedis could not be installed again, so `unread_replies_lose_no_cart` plays its story with a client that behaves as it does. On 0.10, 73 of 873 carts were missing, and now none.
+The slow refusals of a shard that is down have [their own fix](down-shard-slows-a-shared-connection.md).

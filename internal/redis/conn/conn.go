@@ -139,6 +139,7 @@ func (c *Conn) Flush() State {
 		c.dismiss()
 	}
 	p.tick()
+	p.volley.announce(p)
 	switch s := &c.session; {
 	case p.retries.awaitsRoom:
 		p.retries.sound()

@@ -69,6 +69,8 @@ func (s *Shared) runHere(args command.Args, asker int64) []byte {
 	case len(args) < 2:
 	case command.Is(args[0], "slowlog"):
 		reply, err = s.slow.run(args)
+	case command.Is(args[0], noticeCommand):
+		reply, err = s.takeNotices(args)
 	case command.Is(args[0], "client"):
 		reply, err = s.runOnClients(args, asker)
 	}

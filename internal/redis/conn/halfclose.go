@@ -38,8 +38,10 @@ func (p *pipeline) mayBeHalfClosed(t Traffic) bool {
 	if t.Quiet >= FreshFor || p.shared.CatchingUp() || p.vigil != nil {
 		return false
 	}
-	// A client with a short timeout closes just as soon, and its write in flight must not be tried again. Behind a backlog it would be anyway.
-	if len(p.running) > 0 && !p.sight.blind.Load() {
+	// A client with a short timeout closes just as soon, and its write in flight must not be tried again.
+	// Behind a backlog it would be anyway. So would a long pipeline's batch on several tags, for batchGrace.
+	goesOn := p.ops.Len() >= window && !slices.ContainsFunc(p.running, func(b *batch) bool { return b.oneTag })
+	if len(p.running) > 0 && !p.sight.blind.Load() && !goesOn {
 		return false
 	}
 	return t.Unread > 0 || p.in.lentAt != 0 || p.in.pending() || p.ops.Index((*op).isQueued) >= 0

@@ -93,3 +93,24 @@ func TestAClosedConnectionsFirstWriteDoesNotFollowAScriptThatStraysToItsKey(t *t
 		})
 	}
 }
+
+func TestALongPipelineIsServedThoughItsEndComesOnceItsFirstBatchHasBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.prompt, w.way = true, 10*ms
+		s := w.dial()
+		s.reads = true
+		for piece := range slices.Chunk(setsOf(1500), 300) { // none of which is a backlog
+			s.send(piece...)
+			w.run(ms)
+		}
+		s.close()
+		w.look() // as any other connection's input brings about
+		w.runUntil(time.Minute, func() bool { return s.done })
+		w.run(time.Second)
+		if replies := fmt.Sprint(s.replies); len(s.replies) != 1500 || strings.Contains(replies, "-") {
+			t.Errorf("of %d replies, %d are errors", len(s.replies), strings.Count(replies, "-"))
+		}
+		w.finish()
+	})
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/ingest"
@@ -364,8 +365,9 @@ func TestAPopThatHasAppliedIsAnsweredAtOnceAfterAPauseOfItsGateway(t *testing.T)
 
 // A cut-over opens the shards one by one. The first write's shard is still shut, and for a while no reply comes back.
 func TestAWriteThatAShutShardHasRefusedDoesNotLandBehindTheNext(t *testing.T) {
+	const onlyTriesLand = -1 // so the shards settle a transaction without its gateway
 	for _, length := range []int{2, 4, 40} {
-		for _, repliesLostAfter := range []int{0, 1, 2, 3} {
+		for _, repliesLostAfter := range []int{onlyTriesLand, 0, 1, 2, 3} {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, 1, Options{})
 				enter := func(stage ingest.Stage) {
@@ -383,6 +385,10 @@ func TestAWriteThatAShutShardHasRefusedDoesNotLandBehindTheNext(t *testing.T) {
 				var writes atomic.Int64
 				var healed atomic.Bool
 				w.Intercept = func(call router.Call, apply func() router.Result) router.Result {
+					step := wire.DecodeStep(call.Body)
+					if repliesLostAfter == onlyTriesLand && step != nil && step.Kind != wire.Try && !healed.Load() {
+						return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}
+					}
 					result := apply()
 					if call.Write && !call.Operator && !healed.Load() && writes.Add(1) > int64(repliesLostAfter) {
 						return router.Result{Err: &router.Error{Outcome: router.ErrUnknown}}

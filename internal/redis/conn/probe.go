@@ -67,7 +67,7 @@ func (p *pipeline) mayGoUnseen(o *op) bool {
 	if p.fence != nil && p.isHalfClosed() {
 		p.fence.halfClosed.Store(true) // first, so that a script which comes to its tags is either found here or finds it
 	}
-	used := func(tag uint64) bool { return p.shared.uses.byOthers(tag, p.id, p.sight.unseenSince) }
+	used := func(tag uint64) bool { return p.shared.uses.byOthers(tag, p.id, p.now, p.sight.unseenSince) }
 	return !o.write || (o.hash != anyTag && o.roamed == nil && !used(anyTag) && !used(o.hash) && !slices.ContainsFunc(o.others, used))
 }
 

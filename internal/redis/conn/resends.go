@@ -43,16 +43,27 @@ type volley struct {
 	answered []uint64
 	// resent means that it is taken for one that was left, and has yet to be answered.
 	resent bool
+	// long means that its opening has all of openingBytes, and announced that other gateways were told of it: see notices.go.
+	long, announced bool
+	// wordDue, unless it is zero, is how long it waits to hear whether it is the resend of another gateway's.
+	wordDue time.Duration
 }
 
 // beginVolley takes the first input of one.
 func (c *session) beginVolley(input []byte) {
 	p, first := c.pipe, input[:min(len(input), openingBytes)]
 	opening := xxhash.Sum64(first) + 3*xxhash.Sum64String(c.login.user.Name) + uint64(c.tx.db)
+	p.volley.withdraw(c.shared)
 	came := min(p.now, p.in.earliest)
 	p.volley = volley{opening: opening, came: came, began: came, answered: p.volley.answered[:0]}
-	if p.volley.resent = c.shared.abandoned.find(p.volley.opening, p.now, false); p.volley.resent {
+	v := &p.volley
+	v.long = len(first) == openingBytes
+	v.resent = c.shared.abandoned.find(opening, p.now, false)
+	switch {
+	case v.resent:
 		p.bans.addResent()
+	case v.long && c.shared.announced.find(opening, p.now, false):
+		v.wordDue = p.now + wordWait
 	}
 }
 
@@ -144,7 +155,7 @@ func (c *session) submitIfUnused(first sentToken, resend op, args command.Args, 
 // noteEnd is for an end of the input that is taken for a half-close. If it is a timeout after all, the resend may come before the reset does.
 func (v *volley) noteEnd(p *pipeline) {
 	if p.now-v.began > stallTime && !p.caughtUp() {
-		p.shared.abandoned.add(v.opening, sentToken{}, p.now, resendTime)
+		v.noteLeft(p, resendTime)
 	}
 }
 
@@ -160,7 +171,7 @@ func (v *volley) leave(p *pipeline) {
 	switch {
 	case p.company <= 1 || p.caughtUp():
 	case v.exposed:
-		p.shared.abandoned.add(v.opening, sentToken{}, p.now, life)
+		v.noteLeft(p, life)
 	default:
 		for _, identity := range v.answered {
 			p.shared.abandoned.add(v.digestOf(identity), sentToken{}, p.now, life)

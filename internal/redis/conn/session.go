@@ -81,6 +81,8 @@ func (c *session) take(args command.Args, err error, came time.Duration) {
 	c.words, c.counted = len(args), false
 	c.came, c.began = came, c.pipe.now
 	switch {
+	case err == nil && c.pipe.volley.wordDue != 0:
+		c.awaitWord(func() { c.handle(args) })
 	case err == nil:
 		c.handle(args)
 	case !errors.Is(err, resp.ErrTooLarge):

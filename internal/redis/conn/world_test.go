@@ -42,8 +42,9 @@ type world struct {
 	refusals float64
 	// losesSteps lets the steps of transactions end as UNKNOWN too, and now and then has all shards stall under their tries.
 	losesSteps bool
-	// prompt has calls reach their shards at once.
+	// prompt has every call reach its shard after the same time, which is way.
 	prompt bool
+	way    time.Duration
 	// The whole gateway stands still for so long as it hands its next calls to the router, or as it next looks at the map.
 	stopsInSubmit, stopsAtMap time.Duration
 
@@ -170,7 +171,7 @@ func (w *world) Submit(calls ...router.Call) {
 		case call.Patience != router.Exempt && w.random.Float64() < w.refusals:
 			w.end(f, router.Result{Err: &router.Error{Outcome: router.ErrNotApplied, Reason: "overloaded"}})
 		case w.prompt:
-			w.after(0, func() { w.try(f) })
+			w.after(w.way, func() { w.try(f) })
 		default:
 			w.after(w.upTo([]time.Duration{2 * ms, 2 * ms, 2 * ms, 50 * ms}[w.random.IntN(4)]), func() { w.try(f) })
 		}
