@@ -11,8 +11,6 @@ The same held for the last time that an earlier leader had logged.
 
 **Cost.** One atomic load for each read.
 
-**What is left.** [A large step, a change of leader during a step, and cells whose dates differ](script-time-goes-back.md). So are two scripts that run at once and share no key, if one spans shards: they can be told the same time.
-No fix was built for that. Such a script's time is one shard's reading, and the other shards hear of it only when it commits. To keep them from giving it meanwhile, all their scripts would have to wait for that commit.
-A rate limiter is safe, since its calls share a key.
+**What is left.** [A large step, a change of leader during a step, and cells whose dates differ](script-time-goes-back.md). Scripts that share no key were [mended later](script-time-repeats-without-a-common-key.md).
 
 **Tests.** `TestAReadAtTheLeaderSeesTimeRiseWhenTheDateIsSetBack`, and the script.

@@ -36,4 +36,10 @@ func TestScriptMutants(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { catcher{"redis/txn", m.test, ", want "}.catch(t, m.edit) })
 	}
+	t.Run("a time that is claimed in no shard", func(t *testing.T) {
+		catcher{"redis/txn", "TestScriptsOfAShardNeverShareATime", "were both told"}.catch(t, edit{stageFile, "if needed {", "if needed && false {"})
+	})
+	t.Run("a time that is claimed behind a later one", func(t *testing.T) {
+		catcher{"redis/txn", "TestAScriptAcrossShardsIsLaterThanOneThatReadItsKeyFirst", "the key was absent"}.catch(t, edit{stageFile, "ClaimTime(claim, c.held)", "ClaimTime(claim, true)"})
+	})
 }

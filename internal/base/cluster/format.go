@@ -41,6 +41,8 @@ const Format8 Format = 8
 //   - the feed's edits of long strings, and a follower's edits that no limit on a key refuses
 //   - the traces of writes to Sidekiq's queues, and the command _late
 //   - the era that a replica refutes in its messages, the shards that a report refuses, and the admissions that twins compare
+//   - the era that a replica refutes in its messages
+//   - the command _told, by which a script across shards takes its TIME in each
 const Format9 Format = 9
 
 // Formats is the range that a release can work in.

@@ -172,6 +172,9 @@ type Footprint struct {
 	spans []Span   // sorted, and apart
 }
 
+// FootprintOf returns the rows with some keys, which must be sorted.
+func FootprintOf(keys [][]byte) Footprint { return Footprint{keys: keys} }
+
 // Written returns the rows that the transaction has changed.
 func (t *Tx) Written() Footprint { return t.footprint(nil, nil) }
 

@@ -97,6 +97,8 @@ type devices struct {
 	appended, discarded int
 	writeRate           int64
 	jobs, spoolReads    int
+	// finishJob, unless it is nil, is handed the end of each job that has been evaluated.
+	finishJob func(done func())
 }
 
 func (d *devices) later(kind string, work func()) { d.queues[kind] = append(d.queues[kind], work) }
@@ -172,7 +174,11 @@ func (d *devices) Go(_ eval.Lane, work func(eval.Evaluator), done func()) {
 	d.jobs++
 	d.later(workerWork, func() {
 		work(d.Evaluator)
-		done()
+		if d.finishJob != nil {
+			d.finishJob(done)
+		} else {
+			done()
+		}
 	})
 }
 

@@ -88,3 +88,37 @@ func TestAReadAtTheLeaderSeesTimeRiseWhenTheDateIsSetBack(t *testing.T) {
 	read.Write, read.Sent = false, 0
 	w.arrives("1", read, "1")
 }
+
+// Each run of the writer ends only after a reader has come, which is told a later time.
+func TestAScriptIsLaterThanEveryOneThatReadItsKeyFirst(t *testing.T) {
+	const now = "string.format('%d%06d',unpack(redis.call('TIME')))"
+	const write = "EVAL return(redis.call('SET',KEYS[1]," + now + ")) 1 {t}written"
+	const read = "EVAL return(redis.call('SET',KEYS[1],redis.call('GET',KEYS[2])=='0'and(" + now + ")or(redis.call('GET',KEYS[1])))) 2 {t}missed {t}written"
+	w := newStory(t)
+	w.play("cluster 5 5; send 1 MSET {t}written 0 {t}missed 0")
+	m, writer := w.machine("1"), w.attempt(1, write)
+	writer.Leeway = 0
+	var endRun func()
+	holdNextJob := func(done func()) {
+		endRun = done
+		m.finishJob = nil
+	}
+	m.finishJob = holdNextJob
+	w.post(m, writer)
+	for runs := 0; !writer.answered; runs++ {
+		if runs > 3 {
+			t.Fatal("the readers starve the writer")
+		}
+		w.run(20 * time.Millisecond)
+		w.post(m, w.attempt(1, read))
+		w.run(20 * time.Millisecond)
+		m.finishJob = holdNextJob
+		m.later(workerWork, endRun)
+		w.run(20 * time.Millisecond)
+	}
+	if m.finishJob == nil { // the last reader has waited for the writer
+		m.later(workerWork, endRun)
+	}
+	m.finishJob = nil
+	w.arrives("1", w.attempt(1, "EVAL return(redis.call('GET',KEYS[1])<redis.call('GET',KEYS[2])and(1)or(0)) 2 {t}missed {t}written"), "1")
+}

@@ -44,7 +44,7 @@ func fetchKeys(x *Request, args Args) error {
 	random := x.Random()
 	p := piece{x: x}
 	p.encoded = codec.AppendUints(nil, imageShard, keyspace.RowHash(x.Span.Lo), x.Stamp, uint64(x.Now), codec.Signed(int64(x.Lead)),
-		uint64(x.Clock.Read(x.Now)), random.Uint64(), random.Uint64())
+		uint64(offeredTime(x, random)), random.Uint64(), random.Uint64())
 	if settings := settingsOf(x); settings != 0 {
 		p.encoded = codec.AppendUints(p.encoded, imageSettings, settings)
 	}

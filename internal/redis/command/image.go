@@ -127,9 +127,9 @@ type miss struct {
 // missBytes is about what a miss takes in memory, beside the keys of its rows.
 const missBytes = 4 * keyspace.SliceBytes
 
-// tell is to the commands on an image what eval.Clock.Read is to those of a shard.
+// tell is to the commands on an image what eval.Clock.Tell is to those of a shard. Its times are odd, and so no shard's own.
 func (m *image) tell() eval.Micros {
-	m.told = max(m.told+1, m.instant)
+	m.told = max(m.told+1, m.instant) | 1
 	return m.told
 }
 

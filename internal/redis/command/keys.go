@@ -218,7 +218,7 @@ func timeNow(x *Request, _ Args) error {
 	case x.Clock == nil:
 		x.instant = eval.MicrosOf(x.Now)
 	default:
-		x.instant = x.Clock.Read(x.Now)
+		x.instant = x.Clock.Tell(x.Now)
 	}
 	date := x.instant + eval.MicrosOf(lead)
 	x.Out = resp.AppendCommand(x.Out, strconv.FormatInt(int64(date/1e6), 10), strconv.FormatInt(int64(date%1e6), 10))

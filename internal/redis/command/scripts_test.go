@@ -61,12 +61,12 @@ func TestTimeRisesWithEachScriptAndStandsStillInOne(t *testing.T) {
 	const micros = `local a, b = redis.call('time'), redis.call('time') return (a[1] - 1e9) * 1e6 + a[2] .. '/' .. b[2] - a[2]`
 	s, call := newShard(t), []string{"eval", micros, "0"}
 	s.expect("$0/0", call...)
-	s.expect("$1/0", call...)
-	if got := string(s.Evaluate(s.now, true, command.Body(call, call))); got != "$3\r\n2/0\r\n$3\r\n3/0\r\n" {
+	s.expect("$2/0", call...)
+	if got := string(s.Evaluate(s.now, true, command.Body(call, call))); got != "$3\r\n4/0\r\n$3\r\n6/0\r\n" {
 		t.Errorf("a pipeline gives %q", got)
 	}
 	queued := command.Append(nil, call...)
-	if v, _ := s.ask(cluster.AllHashes, true, command.Transaction(nil, [][]byte{queued, queued})); string(v.Items[0].Text) != "4/0" || string(v.Items[1].Text) != "5/0" {
+	if v, _ := s.ask(cluster.AllHashes, true, command.Transaction(nil, [][]byte{queued, queued})); string(v.Items[0].Text) != "8/0" || string(v.Items[1].Text) != "10/0" {
 		t.Errorf("a transaction gives %v", v)
 	}
 	s.now += 2

@@ -94,6 +94,7 @@ func (c *computation) stage() {
 			shares[i].Require(c.visits[i].versions, c.timeIn(p, r, r.Expired), c.timeIn(p, r, r.Unexpired))
 		}
 	}
+	c.claimTimes(shares)
 	shifts := r.Shifts.ForTold(c.image.states, c.age())
 	for _, changes := range r.Changes {
 		shares[c.partAt(changes.Hash).index].Stage(changes.Changes, shifts.Told(changes.Hash, r.Told))
@@ -105,4 +106,18 @@ func (c *computation) stage() {
 		asks = append(asks, c.call(wire.Try, p, &shares[i], func([][]byte) {}))
 	}
 	c.round(asks, func() { c.conclude(r.Replies, r) })
+}
+
+// claimTimes has each part's share claim the times that the run's scripts were told.
+func (c *computation) claimTimes(shares []command.Share) {
+	if c.result.Told == 0 || !c.write || c.stream.c.backend.Format() < cluster.Format9 {
+		return
+	}
+	claims := command.TimeClaims(c.image.states, c.age(), c.result.Told)
+	for i, p := range c.plan.parts {
+		claim, needed := claims[c.plan.owners.Range(p.shard).First]
+		if needed {
+			shares[i].ClaimTime(claim, c.held)
+		}
+	}
 }

@@ -34,7 +34,8 @@ type concurrency struct {
 	changedBytes int
 	dropped      int
 	watchers     []int
-	lookouts     lookouts
+	// lookouts are told of every write's reads, and timedLookouts of those of a write that has read the time.
+	lookouts, timedLookouts lookouts
 }
 
 // maxChangedBytes bounds what a leader remembers of the writes during its jobs. A key takes changedOverhead beyond its bytes.
@@ -212,9 +213,10 @@ type writeTask struct {
 	body    []byte
 	reply   []byte
 	touched rows.Footprint
-	// Only a slow job has these.
-	writes rows.Footprint
-	looks  *looks
+	// Only a slow job has looks. Writes is set for that, and for one that has read the time.
+	writes     rows.Footprint
+	looks      *looks
+	timedLooks *looks
 }
 
 func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
@@ -234,13 +236,17 @@ func (t *writeTask) prepare(call *eval.Call) ([]*rows.Layer, bool) {
 	if t.since, t.watching = l.watch(), true; t.lane > eval.Light {
 		t.looks = l.lookouts.open()
 	}
+	t.timedLooks = l.timedLookouts.open()
 	return l.unappliedRows(), true
 }
 
 func (t *writeTask) evaluate(e eval.Evaluator, call *eval.Call) {
 	t.reply = e.Evaluate(call, t.body)
-	if t.touched = call.Tx.Touched(); t.lane > eval.Light {
+	if t.touched = call.Tx.Touched(); t.lane > eval.Light || call.ToldTime {
 		t.writes = call.Tx.Written()
+	}
+	if call.ToldTime && call.Prepared != nil { // which has taken its changes back
+		t.writes = rows.FootprintOf(call.Prepared.Locks)
 	}
 }
 
@@ -258,7 +264,7 @@ func (t *writeTask) finish(call *eval.Call) {
 			l.shard.refuse(q, wire.Busy)
 		case call.Unfinished:
 			l.offloadWrite(q, call.Needs, nil) // in that lane it may not need the row
-		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call):
+		case row != nil || expiredBy(call, l.tip.Time) || l.claimed.spoils(q, call) || t.missedByALaterTime(call):
 			t.widenClaim(row, expiredBy(call, l.tip.Time))
 			l.offloadWrite(q, t.lane, row)
 		case t.lane == eval.Light && l.overtaken(q): // perhaps by a DEL that found nothing, and so changed no row
@@ -287,6 +293,7 @@ func (t *writeTask) end(decide func()) {
 		t.leader.claimed, t.claim.time = nil, 0
 	}
 	t.leader.lookouts.close(t.looks)
+	t.leader.timedLookouts.close(t.timedLooks)
 	t.leader.unlatch(t.rows, decide, t.leader.resume)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/rows"
 )
 
@@ -20,7 +21,7 @@ type looks struct {
 	bytes int
 }
 
-// lookouts are the looks of a leader's running slow jobs.
+// lookouts are the looks of a leader's running jobs.
 type lookouts []*looks
 
 func (all *lookouts) open() *looks {
@@ -47,4 +48,18 @@ func (all lookouts) note(write *rows.Tx) {
 // meet reports whether any of the rows is in a set.
 func (l *looks) meet(set *rows.Footprint) bool {
 	return l.bytes > maxLookBytes || slices.ContainsFunc(l.rows, set.Contains)
+}
+
+// noteLooks tells the running jobs of a write that has its place in the log.
+func (c *concurrency) noteLooks(call *eval.Call) {
+	c.lookouts.note(&call.Tx)
+	if call.ToldTime {
+		c.timedLookouts.note(&call.Tx)
+	}
+}
+
+// missedByALaterTime reports whether a job that has read the time must run again, since a write that may have had a later time
+// has read the job's rows as they were before. A script that collects all entries up to its own TIME would miss the job's for good.
+func (t *writeTask) missedByALaterTime(call *eval.Call) bool {
+	return call.ToldTime && call.Writable && t.timedLooks.meet(&t.writes)
 }
