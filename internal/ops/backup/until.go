@@ -335,7 +335,7 @@ func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
 		c.own = max(c.own, step.Date())
 	}
 	for i := range records {
-		if records[i].Kind == change.Lost { // its gap is in other hashes, or the moment has been refused
+		if records[i].Kind == change.Lost || !c.hashes.overlap(cluster.Point(records[i].Hash)) { // other hashes may have gaps
 			continue
 		}
 		if err := c.records.add(c.Base.placeAt(records[i].Hash), &records[i]); err != nil {

@@ -139,6 +139,17 @@ func TestTheLatestMomentKeepsItsIDUntilItHasMore(t *testing.T) {
 	}
 }
 
+func TestAGapInOtherHashesDoesNotBarARestore(t *testing.T) {
+	h := newHistory(t)
+	lost, wanted := cluster.Hash([]byte("list")), cluster.Hash([]byte("a"))
+	edit := change.Change{Index: 2, Date: h.date(150)}
+	edit.Records = change.AppendRecord(nil, &change.Record{Kind: change.Edited, Type: uint8(command.ListEntry), Hash: lost, Key: []byte("list")})
+	h.ship(200, []feed.Gap{{Hashes: cluster.Point(lost), Since: h.date(130), Until: h.date(140)}}, feed.Step{edit}, feed.Step{h.set(150, "a=1")})
+	if got := h.at(h.time(160), Options{Parallel: 1, Hashes: Hashes{cluster.Point(wanted)}}); !strings.Contains(got, "a=1") {
+		t.Errorf("the moment gives %q", got)
+	}
+}
+
 func TestNoMomentLiesAmongAFollowersChanges(t *testing.T) {
 	h := newHistory(t)
 	followed := func(second int, assignment string) feed.Step {

@@ -152,6 +152,12 @@ func (o *Outflow) Run(ctx context.Context) error {
 	defer stopNoting()
 
 	err := o.takeOver(ctx)
+	if err == nil && o.at.Ended && o.at.ComparedIn == "" { // the run that reached the end may not have looked at the clocks lately
+		err = o.checkClocks(ctx)
+	}
+	if errors.Is(err, errNeedsBase) {
+		err = o.loadNextBase(ctx, err)
+	}
 	for err == nil && !o.at.Ended {
 		err = o.applySegments(ctx)
 		if errors.Is(err, errNeedsBase) {

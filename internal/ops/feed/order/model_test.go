@@ -473,6 +473,33 @@ func TestAShardThatGoesBackMakesOneGapWhateverItsNumbersHaveReached(t *testing.T
 	}
 }
 
+// A base that follows the last gap must follow every change that the shard has lost, or those would be applied over it.
+func TestNoChangeOfALostHistoryComesBehindItsLastGap(t *testing.T) {
+	m := newModel(t, 2)
+	round := func() {
+		m.now++
+		m.poll()
+		for m.asks = m.sequencer.Asks(m.mono()); len(m.asks) > 0; m.asks = append(m.asks, m.sequencer.Asks(m.mono())...) {
+			m.answer()
+		}
+		m.cut(false)
+	}
+	txn, awaited := m.halfCommitted()
+	s := m.shards[0]
+	if s == awaited {
+		s = m.shards[3]
+	}
+	round()
+	s.changes = nil
+	round()
+	named := len(m.gaps)
+	m.advance(txn)
+	m.drain()
+	if named != 1 || m.seenVersion != m.version || len(m.gaps) != 2 {
+		t.Fatalf("%d gaps came while the lost part was held, and then %v", named, m.gaps[named:])
+	}
+}
+
 func TestASplitThatIsUndoneMakesOneGap(t *testing.T) {
 	m := newModel(t, 2)
 	parent := m.shards[0]

@@ -272,9 +272,7 @@ func (s *Sequencer) Take(a *Ask, p *change.Page, now time.Duration) error {
 		return nil
 	case p.Shard != sh.id:
 		if sh.seen.Number != 0 { // its changes went with its split
-			s.nameGap(sh, WhyRewound, now)
-			sh.seen = change.Mark{}
-			sh.queue = append(sh.queue, &item{kind: leap, Change: change.Change{Number: sh.fetched}})
+			s.leapTo(sh, sh.fetched, WhyRewound, now)
 		}
 		sh.absent, sh.more, sh.provenAt, sh.prepared, sh.backlog = true, false, a.clock, nil, 0
 	case p.Feed == 0:
@@ -321,16 +319,15 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now time.Duration) {
 		sh.queue = append(sh.queue, &item{kind: birth, Change: change.Change{Number: p.BornAfter}, seenAt: s.clock})
 	}
 	sh.bornAfter = p.BornAfter
-	if p.From != sh.fetched || p.Rewound {
-		sh.queue = append(sh.queue, &item{kind: leap, Change: change.Change{Number: p.From}})
-		sh.seen = change.Mark{}
-	}
 	switch {
 	case p.Rewound:
-		s.nameGap(sh, WhyRewound, now)
+		s.leapTo(sh, p.From, WhyRewound, now)
 		sh.ahead, sh.cut, sh.shipped = nil, 0, 0
-	case p.From != sh.fetched && (sh.fetched != 0 || !p.Newborn):
-		s.nameGap(sh, WhyLeap, now)
+	case p.From == sh.fetched:
+	case sh.fetched == 0 && p.Newborn:
+		s.leapTo(sh, p.From, "", now)
+	default:
+		s.leapTo(sh, p.From, WhyLeap, now)
 	}
 	sh.fetched = p.From + uint64(len(p.Changes))
 	items := make([]item, len(p.Changes))
@@ -356,6 +353,19 @@ func (s *Sequencer) takeChanges(sh *shard, p *change.Page, now time.Duration) {
 		}
 	}
 	sh.ahead = slices.DeleteFunc(sh.ahead, func(number uint64) bool { return number <= sh.fetched })
+}
+
+// leapTo has a shard's changes go on from a number. That makes a gap, unless it has no reason.
+// Earlier changes that still wait may be of a history that the shard has lost, and must not come behind the base. So they get the gap again.
+func (s *Sequencer) leapTo(sh *shard, number uint64, why string, now time.Duration) {
+	it := &item{kind: leap, Change: change.Change{Number: number}}
+	if slices.ContainsFunc(sh.queue, func(earlier *item) bool { return earlier.kind == waiting }) {
+		it.why = why
+	}
+	sh.queue, sh.seen = append(sh.queue, it), change.Mark{}
+	if why != "" {
+		s.nameGap(sh, why, now)
+	}
 }
 
 func (s *Sequencer) nameGap(sh *shard, why string, now time.Duration) {

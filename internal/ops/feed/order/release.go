@@ -40,6 +40,8 @@ type item struct {
 	ready bool
 	// seenAt is the clock when a birth was learnt of.
 	seenAt uint64
+	// why, unless it is empty, is the reason of the gap that a leap names when it is released.
+	why string
 }
 
 func (it *item) size() int { return changeOverhead + len(it.Records) }
@@ -188,6 +190,9 @@ func (s *Sequencer) releaseFront(sh *shard) {
 		case leap:
 			sh.released, sh.leapt = it.Number, true
 			sh.emitted = change.Mark{}
+			if it.why != "" {
+				s.nameGap(sh, it.why, s.heardAt)
+			}
 		case waiting:
 			if it.txn != nil {
 				return
