@@ -40,7 +40,21 @@ The first form had two flaws, which a model found by reading it again:
 - It took the facts from the store's file. A snapshot of 0.9 gains those at its first start, so a clone whose first start failed passed for identified at its second. The node's record now says so, beside the address that it is about.
 - A disk under suspicion gave way to any twin, even to a known copy of itself. It now does so only to a twin that is under no suspicion. Two suspects both stay until a majority or an operator decides.
 
+A model tester then found a third, on real processes (`clones_resume_on_empty_witnesses`). The suspicion ended once no replica waited to be admitted, so a machine with no replica was never under it.
+Where most machines are empty, those granted the clones' claims, and old values were served. An empty machine now stays under suspicion until its planner says that every shard serves.
+
+## Why a suspect grants no claim
+
+The same tester showed a price (`two_new_addresses_stop_an_orderly_reboot`). Nine machines reboot in order, a zone stays away, and two of the six have new addresses. Each claim needs all five others, so those two never resume, and neither does anyone else.
+
+Counting two suspects in a claim was weighed, and is unsafe. Stop nine machines, and clone X, Y and Z. Start these two sets, each out of the other's reach:
+
+1. X, the clones of Y and Z, and three more. This is the tester's story, so it would serve.
+2. The clone of X, Y and Z, and the last three. It has one new address, and resumes by the present rule.
+
+A shard with X, Y and Z as voters then has a leader on both sides. So the first set waits for the absent zone, or for `--trust-copy`.
+
 ## Cost
 
 Where three of a shard's five voters reboot together and all get new addresses, the shard waits for `--trust-copy`, unless a cloud identifies their disks.
-That is a whole Kubernetes cluster that reboots without `--cloud`, or on disks whose serial number a node cannot read, and machines that get new addresses by DHCP. One or two new addresses heal as before.
+That is a whole Kubernetes cluster that reboots without `--cloud`, or on disks whose serial number a node cannot read, and machines that get new addresses by DHCP. One or two new addresses heal as before, if all machines return.

@@ -12,4 +12,4 @@ The stories of clones read only two minutes after the meeting, and so missed it.
 
 **Cost.** One comparison for each request, and four bytes on the messages of such an original.
 
-**Test.** `TestTheHaltOfTwoHistoriesOutlastsThePlannersWord` loses the planner's answers once the shard has halted. The clones then served old values again in 5 of 12 seeds, and now in none of 24. It has a planted bug. It was not played on real processes.
+**Test.** `TestTheHaltOfTwoHistoriesOutlastsThePlannersWord` loses the planner's answers once the shard has halted. The clones then served old values again in 5 of 12 seeds, and now in none of 24. `TestAReplicaHaltsOnceAMemberShowsThatItsHistoryWasPassedBy` has the planted bug. It was not played on real processes.

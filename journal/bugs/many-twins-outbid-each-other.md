@@ -21,4 +21,4 @@ Taking a twin that has given way for the operator's word was rejected on paper. 
 
 **Cost.** A twin's answer lists its replicas twice.
 
-**Test.** `TestADiscardedOriginalGivesWayWithoutAMajority` and `TestDiscardedOriginalsGiveWayToTheirAdmittedCopies`, each with a planted bug. `many_twins_outbid_each_other.py` held in 8 of 8 runs.
+**Test.** `TestDiscardedOriginalsGiveWayToTheirAdmittedCopies` is the story. `TestADiscardedOriginalGivesWayWithoutAMajority` and `TestADiskThatNoShardAdmitsClaimsNoProgress` each show one cause, with a planted bug. `many_twins_outbid_each_other.py` held in 8 of 8 runs.

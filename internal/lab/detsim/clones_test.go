@@ -66,6 +66,37 @@ func TestClonesThatNothingTellsApartRollNoWriteBack(t *testing.T) {
 	}
 }
 
+// Most machines hold no replica, so they could grant every claim by themselves. No shard would ever admit them, or refuse to.
+func TestClonesDoNotResumeOnTheWordOfEmptyClones(t *testing.T) {
+	inFleet(t, 1, 18, 1, 1, func(w *world) {
+		w.setup.onDemand, w.promisesOnly = 0, true
+		w.foundAndSettle()
+		s, all := &stage{world: w}, w.running()
+		for _, m := range all {
+			s.stop(m, true, func() {})
+		}
+		s.pass(2 * time.Second)
+		clones := s.cloneAll(snapshot(all))
+		s.cutPowerOf(clones)
+		if leadsAny(clones) {
+			fail(cloneLeads, "on the grants of empty clones")
+		}
+	})
+}
+
+func TestAnEmptyMachineAtANewAddressIsNoCopyOnceItsCellServes(t *testing.T) {
+	inFleet(t, 1, 12, 1, 1, func(w *world) {
+		w.setup.onDemand = 0
+		w.foundAndSettle()
+		empty := w.machinesWhere(func(m *machine) bool { return len(m.replicas) == 0 })[:1]
+		readdress(empty)
+		(&stage{world: w}).cutPowerOf(empty)
+		if self := empty[0].node.Self(); self.Copy() {
+			t.Error("it still says that it is a copy")
+		}
+	})
+}
+
 // The snapshots are from a release that recorded no facts. Their clones can read a cloud's ids, but have nothing to compare those with.
 func TestFactsThatOnlyACloneHasRecordedProveNothing(t *testing.T) {
 	inCellOfSix(t, func(s *stage) {

@@ -96,6 +96,33 @@ func TestADiscardedOriginalGivesWayWithoutAMajority(t *testing.T) {
 	})
 }
 
+// Such a disk may be a discarded original. Its witnesses must not take the admitted disk for old because of it.
+func TestADiskThatNoShardAdmitsClaimsNoProgress(t *testing.T) {
+	inCellOfSix(t, func(s *stage) {
+		all, reports := s.running(), 0
+		for _, m := range all {
+			s.crash(m)
+		}
+		watching := true
+		s.watchControl(func(from, _ *host, c wire.Control) {
+			progress, is := c.(*wire.Progress)
+			if !watching || !is || progress.Ask {
+				return
+			}
+			reports++
+			if !progress.Old {
+				fail("an unadmitted disk's progress is held against the others", "%s", from.name)
+			}
+		})
+		s.cutPowerOf(all[:2])
+		watching = false
+		if reports == 0 {
+			fail("no progress was reported", "")
+		}
+		s.cutPowerOf(all[2:])
+	})
+}
+
 // Neither twin is at the address that the disk was written at, so only the atlas leads them to each other.
 func TestLoneTwinsMeetThoughBothHaveNewAddresses(t *testing.T) {
 	inGrowingFleet(t, 0, scripted, func(s *stage) {
