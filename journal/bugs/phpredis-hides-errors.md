@@ -35,3 +35,14 @@ The library hides the error of an `EXEC` on Valkey too (`libraries_as_on_valkey.
 **Cost.** None.
 
 **Test.** `test/faults/libraries/phpredis_hides_errors.py`, which is expected to fail. `phpredis_reads_wait.py` has its reads, which pass. Both need `php` and `php-redis`.
+
+## A fifth attempt, built and run
+
+Every `EXEC` that writes was made patient (`phpredis-hides-errors.patch`), with phpredis 5.3.7. Twenty other callers behaved as go-redis does behind a balancer: a timeout of 3 s, and a resend to the other gateway. The stalls lasted 6 and 5 s.
+
+| | phpredis's transaction | The others' `MULTI`, `INCR`, `EXEC` |
+|---|---|---|
+| Today | An empty result, though it applied | `UNKNOWN`, and none counted twice |
+| Every `EXEC` waits | Right | 20 of 20 counted twice |
+
+So it trades one library's wrong answer for a commoner one's, and was not kept. The two send the same bytes. Within 3 s the gateway can only give an error, which phpredis hides, or close, which go-redis takes for a reason to resend.
