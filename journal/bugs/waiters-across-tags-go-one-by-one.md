@@ -1,4 +1,4 @@
-# Waiters on several tags get a burst of jobs one by one (open in part)
+# Waiters on several tags get a burst of jobs one by one
 
 **Found by** a model tester, on real processes.
 
@@ -12,7 +12,7 @@ The first try after a watch still goes alone, since it may come too early. A try
 **What that broke.** A model-made test of 24 `BLMOVE`s found jobs swapped in 25 of 30 bursts. By reading, a try that met a conflict went to the back of the yard, and one whose tags shared a shard went past it.
 A called waiter's try now does neither (`txn.Request.InTurn`), and none of 36 bursts had a swap.
 
-**Still open.** A round of over 0.3 s gives up its place in the yard, so waiters of one burst can swap their jobs in a stall. One by one they did not, but a gateway then handed out only 350 jobs a second.
+**What that left.** A round of over 0.3 s gives up its place in the yard, so waiters of one burst [swapped their jobs in a stall](waiters-swap-jobs-in-a-stall.md).
 
-**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `TestWaitersAcrossTagsKeepTheirOrderThroughAConflict` fails without `InTurn`. `TestOpenBugWaitersOfABurstSwapJobsInAStall` shows what is left.
+**Test.** `TestWaitersAcrossTagsGetABurstTogetherAndInOrder` took 194 rounds before. `TestWaitersAcrossTagsKeepTheirOrderThroughAConflict` fails without `InTurn`.
 `waiters_across_tags_go_one_by_one.py`, `waiters_of_a_burst_swap_jobs.py` and `waiters_across_tags_swap_jobs.py` in `test/faults`.

@@ -166,3 +166,73 @@ func TestWaitersAcrossTagsKeepTheirOrderThroughAConflict(t *testing.T) {
 		})
 	}
 }
+
+// The first waiter's pop goes alone, and the others' together. A stall of a second begins at one moment or another of those.
+// It is of the shard of one waiter's destination, or of every shard, whose calls then end in no order.
+func TestWaitersOfABurstKeepTheirOrderThroughAStall(t *testing.T) {
+	for _, stalled := range []string{"working1", "working4", ""} {
+		t.Run(stalled, func(t *testing.T) {
+			for after := time.Duration(0); after < 30*time.Millisecond; after += time.Millisecond {
+				inBubble(t, func(t *testing.T) { burstMeetsStall(t, stalled, after) })
+			}
+		})
+	}
+}
+
+// burstMeetsStall holds up the calls that mention a word, from some time after the push.
+func burstMeetsStall(t *testing.T, stalled string, after time.Duration) {
+	from := time.Now().Add(5*time.Second + after)
+	until := from.Add(time.Second)
+	var calls atomic.Int64
+	dial, stop := servePipesOver(t, distant{commandtest.NewCluster(16), func(call router.Call) time.Duration {
+		if time.Now().Before(from) || time.Now().After(until) || !mentions(call, stalled) {
+			return time.Millisecond
+		}
+		return time.Until(until) + time.Duration(calls.Add(7)%10)*time.Millisecond
+	}}, Options{})
+	defer stop()
+	defer time.Sleep(time.Minute) // for the calls that release keys
+	var waiters []*peer
+	for i := range 6 {
+		waiters = append(waiters, dial().block(fmt.Sprintf("blmove jobs working%d left right 0", i)))
+	}
+	pusher := dial()
+	time.Sleep(time.Until(from) - after)
+	pusher.send("rpush jobs 0 1 2 3 4 5")
+	for i, waiter := range waiters {
+		if job := string(waiter.read().Text); job != fmt.Sprint(i) {
+			t.Errorf("stall of %q after %v: waiter %d got %s", stalled, after, i, job)
+		}
+	}
+}
+
+func TestAWaiterWhoseShardIsDownHoldsUpItsBurstOnlyForAHold(t *testing.T) {
+	var shards *commandtest.Cluster
+	var down atomic.Bool
+	shards = timed(func(call router.Call, timeLeft leftFunc, apply applyFunc) router.Result {
+		if down.Load() && shards.ShardOf(call) == shards.Map().ShardOf(cluster.Hash([]byte("{down}working"))) {
+			time.Sleep(timeLeft(DefaultWriteHold))
+			return failed(router.ErrNotApplied)
+		}
+		time.Sleep(time.Millisecond)
+		return apply()
+	})
+	withClients(t, shards, Options{}, func(t *testing.T, dial func() *peer, _ func()) {
+		var waiters []*peer
+		for _, working := range []string{"working", "{down}working", "working", "working"} {
+			p := dial()
+			p.do("client", "setname", "impatient")
+			waiters = append(waiters, p.block("blmove jobs "+working+" left right 0"))
+		}
+		down.Store(true)
+		began := time.Now()
+		dial().block("rpush jobs 0 1 2")
+		waiters[0].expect("$0")
+		waiters[2].expect("$1")
+		waiters[3].expect("$2")
+		if took := time.Since(began); took > DefaultWriteHold+time.Second {
+			t.Errorf("the others waited for %v", took)
+		}
+		time.Sleep(time.Minute) // for the calls that release keys
+	})
+}

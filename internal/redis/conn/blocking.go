@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 	"github.com/spotkv/spotkv/internal/redis/waiting"
 )
 
@@ -181,7 +182,16 @@ func (b *blocker) tryWhole() { b.send(b.args, b.foundEmpty) }
 func (b *blocker) send(args command.Args, ifNil func()) {
 	o := opOf(args)
 	o.inTurn = b.seat.Called()
+	if o.inTurn {
+		o.turn = &b.seat.Turn
+	}
+	then := ifNil
 	b.ask(o, args, func(reply []byte) bool {
+		if bytes.Equal(reply, txn.OutOfTurn) {
+			b.shared.lines.Missed(&b.seat)
+			then = b.wait
+			return true
+		}
 		if _, items, rest, _ := resp.Token(reply); items > 0 && b.block.First != nil {
 			key, _, _, _ := resp.Token(rest)
 			b.poppedLater = !bytes.Equal(key.Text, b.block.Waits[0].Key)
@@ -192,7 +202,7 @@ func (b *blocker) send(args command.Args, ifNil func()) {
 			b.shared.lines.Found(&b.seat)
 		}
 		return isNil(reply)
-	}, ifNil)
+	}, func() { then() })
 	// A call on one tag gets to its leader before the line's next watch or try. Any other may not, until it is answered.
 	b.pipe.send()
 	switch {

@@ -247,6 +247,10 @@ func (p *pipeline) describe(o *op, r *txn.Request) {
 		r.Tag = o.hash
 	}
 	r.Persists, r.InTurn = o.patient, o.inTurn
+	if o.turn != nil {
+		r.Turn = *o.turn
+		o.turn = nil // a later try may follow one that has applied
+	}
 	r.Holders = o.holders
 	r.Fenced = p.fencesOnUndeclared(o)
 	if !o.lone && !p.waits(o) {

@@ -9,6 +9,7 @@ import (
 	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 const (
@@ -58,8 +59,9 @@ type op struct {
 	guarded bool
 	// identity is not zero for a patient write that would apply again if its client sent it again.
 	identity uint64
-	// inTurn is its txn.Request.InTurn.
+	// inTurn is its txn.Request.InTurn, and turn the Turn of its first try.
 	inTurn bool
+	turn   *txn.Turn
 	// insured means that it has a hidden token. hidesToken means that the reply ends with an OK for it.
 	insured, hidesToken bool
 	// datedToken is the number of a dated token that was issued for it, or zero.

@@ -108,7 +108,8 @@ func (a *attempt) board(mayBoard func(*job) bool) {
 	if !a.isCarrier() || len(a.trains) == 0 {
 		return
 	}
-	if t := a.stream.c.yard.couple(a.trains, a.plan.all != nil, mayBoard); t != nil {
+	mayCouple := func(j *job) bool { return mayBoard(j) && !j.isOutOfTurn() }
+	if t := a.stream.c.yard.couple(a.trains, a.plan.all != nil, mayCouple); t != nil {
 		owners, had := a.plan.owners, len(a.items)
 		if a.takeOn(t); a.plan.all != nil {
 			a.plan.compute(owners, a.items[had:])

@@ -14,6 +14,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
 const (
@@ -68,6 +69,8 @@ type line struct {
 	// proven means that a try has got one of those things. Queued counts the transactions that have then passed the turn on: see Queued.
 	proven bool
 	queued int
+	// burst has the turns of the seats that were called for those things.
+	burst *txn.Burst
 	// promised means that the leader keeps things for it until its next watch.
 	promised bool
 	// emptyAt is when the latest command began that found nothing there.
@@ -83,6 +86,8 @@ type Seat struct {
 	Spans, PlainFirst bool
 	// Wake is called, with no lock held, once Called is true.
 	Wake func()
+	// Turn is that of its try, once it is Called.
+	Turn txn.Turn
 
 	// ticket is its turn, which it keeps if it sits down again.
 	ticket uint64
@@ -255,7 +260,7 @@ func seatAt(e *list.Element) *Seat {
 // its command is on its way to the leader, or another would be called for the same thing.
 func (ls *Lines) Leave(s *Seat) { wake(ls.endTurn(s)) }
 
-// Missed says that a seat has found nothing for which it was called. Nobody behind it is called before the next watch, since it may have come too early.
+// Missed says that a seat has found nothing for which it was called, or was txn.OutOfTurn. Nobody behind it is called before the next watch, since it may have come too early.
 func (ls *Lines) Missed(s *Seat) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
@@ -343,6 +348,7 @@ func (ls *Lines) call(l *line, things int) []*Seat {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	l.watching = false
+	l.burst = &txn.Burst{}
 	if l.promised, l.things, l.proven = things > 0, things, false; things > 0 && l.seats.Len() > 0 {
 		takes := seatAt(l.seats.Front()).Takes
 		l.promised, l.things = takes > 0, max(things, takes)
@@ -358,6 +364,7 @@ func (ls *Lines) callNext(l *line) (called []*Seat) {
 			break
 		}
 		ls.unseat(s)
+		s.Turn = l.burst.Next()
 		s.caller.Store(l)
 		if called, l.things, l.coming = append(called, s), l.things-s.Takes, l.coming+1; s.Takes > 0 {
 			l.turn = s
