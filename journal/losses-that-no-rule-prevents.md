@@ -4,7 +4,7 @@ Both are listed as known issues. A model looked for a fix to each, and found the
 
 ## Reverted machines confirm writes
 
-All voters of a shard are replaced. Later the old machines are reverted in place, and start behind a cut. They elect, and confirm writes. The shard then has two histories, and the operator must give one up (`former_self_wins`).
+All voters of a shard are replaced. Later the old machines are reverted in place, and start behind a cut. They elect, and confirm writes. The shard then has two histories, and the operator must give one up (`TestOpenBugRevertedMachinesConfirmAWriteThatIsThenLost`).
 
 Take an image of every machine of a cell at one moment, and compare these pasts:
 

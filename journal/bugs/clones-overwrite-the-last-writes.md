@@ -13,6 +13,7 @@ Old disks are never a majority of an election, so the clones of a cell elect nob
 **Cost.** After a power loss or a reboot of all, a shard waits for `--trust-copy` if three of its five voters have new addresses, and no cloud identifies their disks. The status gives that advice.
 
 **What is left.** Disks that take their originals' addresses cannot run beside those, and count as reverted in place. So do clones that are given `--trust-copy` against its terms, and clones that run 0.10 or 0.9.
+Originals with only a few later writes still lose those to such clones (`TestOpenBugClonesThatHaveElectedBeatStartingOriginalsWithFewWrites`). [The attempt at that](../clones-and-the-last-write.md) needs the clones to record their election, which no earlier release does.
 
 **Test.** `TestClonesThatNothingTellsApartRollNoWriteBack`, with two planted bugs, and `TestNewAddresses…`. The random faults start such twins and such cells too.
 `clones_overwrite_the_last_writes` failed in 5 of 5 runs before, in its two forms.

@@ -38,3 +38,31 @@ func TestOpenBugSoundShardsHaltBesideTheirFormerSelves(t *testing.T) {
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")
 }
+
+// The reverted machines see just what they would after a power loss, so they confirm a write that the true shard never gets.
+func TestOpenBugRevertedMachinesConfirmAWriteThatIsThenLost(t *testing.T) {
+	t.Parallel()
+	lost := false
+	inFleet(t, 1, 6, 1, 1, func(w *world) {
+		w.setup.onDemand, w.setup.profile, w.promisesOnly = 0, scripted, true
+		w.foundAndSettle()
+		w.startTraffic()
+		w.pass(10 * time.Second)
+		taken := snapshot(w.running())
+		s := afterReplacing(w, len(taken.of))
+		s.endTraffic()
+		var err error
+		s.reviveFor(taken, func() {
+			s.pass(time.Second)
+			_, err = s.awaitWrite(s.shard, 0, []string{"INCR", "{" + s.tagIn(s.shard) + "}counter"})
+		})
+		confirmed := err == nil
+		s.giveUp(taken.of)
+		count, err := s.readCounter()
+		lost = confirmed && err == nil && count == 0
+	})
+	if lost {
+		t.Skip("expected to fail (journal/losses-that-no-rule-prevents.md): the confirmed write is gone")
+	}
+	t.Error("the bug no longer shows: make this an ordinary test")
+}
