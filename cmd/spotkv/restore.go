@@ -10,7 +10,7 @@ import (
 
 type restoreCommand struct {
 	From    string  `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where the backup is. Of a series it takes the newest, unless this names one of its folders."`
-	Partial bool    `help:"Take a backup that lacks some shards. The exit code is then still 1."`
+	Partial bool    `help:"Take a backup that lacks some shards, or with --until latest all that the feed has. The exit code is then still 1."`
 	Hashes  *string `placeholder:"FIRST-LAST,..." help:"Take only the keys of these ranges of hashes. 'recover' prints those of the shards that it recreates."`
 	Until   *string `placeholder:"TIME|now|latest" help:"Restore the moment of this time, in RFC 3339, from the place of 'backup --follow'."`
 	Undo    bool    `help:"With --until and --match: put only the keys that have changed since then back as they were, and delete those that were made since."`

@@ -29,6 +29,8 @@ type Moment struct {
 	// last is the feed's last segment when the moment was found. whole means that it is as far as the feed is complete.
 	last  *feed.Header
 	whole bool
+	// partial means that it goes further, with every change that no gap has touched. It is then no moment.
+	partial bool
 }
 
 var errNoBaseYet = errors.New("the feed has no whole base yet. `spotkv backup --follow` takes one as soon as it has begun")
@@ -86,6 +88,20 @@ func LatestMoment(ctx context.Context, place Storage, o Options) (*Moment, error
 	through := max(last.Through, base.Bookmark(folder, last.Leads).Through)
 	return &Moment{Time: time.UnixMilli(int64(through)), Base: base, Folder: folder, place: place, last: last, whole: true}, nil
 }
+
+// AllShipped returns what stands in for a moment where the feed is complete only up to an earlier one, as when a shard was down.
+// It has the newest base, and each later request that a feed.Sieve passes. So each transaction is whole, and each key has a prefix of its changes.
+func AllShipped(ctx context.Context, place Storage, o Options) (*Moment, error) {
+	m, err := LatestMoment(ctx, place, o)
+	if err != nil {
+		return nil, err
+	}
+	m.partial = true
+	return m, nil
+}
+
+// LeavesOut returns how much later than the moment the feed was last added to.
+func (m *Moment) LeavesOut() time.Duration { return m.last.Cut().Earliest().Sub(m.date()) }
 
 // AwaitNow returns once a place's feed has every write that was acknowledged before the call. The result is a moment after the call began.
 func AwaitNow(ctx context.Context, place Storage, o Options) (clock.Time, error) {
@@ -154,6 +170,9 @@ func (m *Moment) Write(ctx context.Context, to Storage, o Options) (_ *Manifest,
 	purpose := "until"
 	if m.whole { // a later segment may have more of the same moment
 		purpose = fmt.Sprint("latest-", requests)
+	}
+	if m.partial {
+		purpose = fmt.Sprint("partial-", requests)
 	}
 	made, err := m.write(ctx, to, purpose, &o, func(ctx context.Context, shard cluster.ShardID, emit func(*command.Entry) error) error {
 		replay, err := m.replayShard(ctx, shard, records, &o)
@@ -257,6 +276,8 @@ type cutter struct {
 	past bool
 	// followed and own are the dates of the latest steps that it has taken from a follower, and from the cluster while that was open.
 	followed, own cluster.Millis
+	// sieve takes the place of the dates for a partial moment.
+	sieve feed.Sieve
 }
 
 type recordKey struct {
@@ -280,7 +301,11 @@ func (c *cutter) readFeed(ctx context.Context, o *Options) error {
 		if !more {
 			return failure()
 		}
-		if err := c.takeSegment(stretch); err != nil {
+		take := c.takeSegment
+		if c.partial {
+			take = c.takeUntouched
+		}
+		if err := take(stretch); err != nil {
 			return err
 		}
 		c.past = c.past || next == c.last.Number || (!c.whole && stretch.Through > c.date())
@@ -297,7 +322,7 @@ func (c *cutter) takeSegment(stretch *Stretch) error {
 			continue
 		}
 		if gap.Since < c.date() {
-			return fmt.Errorf("%v.\nName %s or an earlier time, or one after the next base", gap, feed.Date(gap.Since))
+			return fmt.Errorf("%v.\nName %s or an earlier time, or one after the next base. Or pass --until latest --partial", gap, feed.Date(gap.Since))
 		}
 	}
 	if c.undo != nil {
@@ -311,6 +336,29 @@ func (c *cutter) takeSegment(stretch *Stretch) error {
 		}
 	}
 	return nil
+}
+
+// takeUntouched takes a segment's steps whatever their dates, but for those that a gap has touched.
+func (c *cutter) takeUntouched(stretch *Stretch) error {
+	rest := feed.Segment{Header: stretch.Header}
+	for _, step := range stretch.Steps {
+		records, inBase, err := lacking(stretch, step)
+		if err != nil {
+			return err
+		}
+		if len(records) > 0 || !inBase {
+			rest.Steps = append(rest.Steps, step)
+		}
+	}
+	passed, _, err := c.sieve.Sift(&rest)
+	for i := 0; i < len(passed) && err == nil; i++ {
+		var records []change.Record
+		records, _, err = lacking(stretch, passed[i])
+		if err == nil && len(records) > 0 {
+			err = c.keep(passed[i], records)
+		}
+	}
+	return err
 }
 
 func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
@@ -328,6 +376,11 @@ func (c *cutter) takeStep(stretch *Stretch, step feed.Step) error {
 	case !step.Whole() && len(c.hashes) == 0:
 		return fmt.Errorf("a transaction lacks a part, which is in a gap. Name %s or an earlier time", feed.Date(step.Date()-1))
 	}
+	return c.keep(step, records)
+}
+
+// keep adds the records of a step that the base lacks.
+func (c *cutter) keep(step feed.Step, records []change.Record) error {
 	c.requests++
 	if step[0].Followed {
 		c.followed = max(c.followed, step.Date())

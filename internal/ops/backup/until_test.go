@@ -79,6 +79,10 @@ func (h *history) at(when time.Time, o Options) string {
 	if err != nil {
 		return err.Error()
 	}
+	return h.keysOf(moment, o)
+}
+
+func (h *history) keysOf(moment *Moment, o Options) string {
 	to := Dir(h.TempDir())
 	m, _, err := moment.Write(h.Context(), to, o)
 	if err != nil {
@@ -147,6 +151,20 @@ func TestAGapInOtherHashesDoesNotBarARestore(t *testing.T) {
 	h.ship(200, []feed.Gap{{Hashes: cluster.Point(lost), Since: h.date(130), Until: h.date(140)}}, feed.Step{edit}, feed.Step{h.set(150, "a=1")})
 	if got := h.at(h.time(160), Options{Parallel: 1, Hashes: Hashes{cluster.Point(wanted)}}); !strings.Contains(got, "a=1") {
 		t.Errorf("the moment gives %q", got)
+	}
+}
+
+// The shard of "a" has gone down, so the feed is complete only up to second 120. It then gets a gap, and a transaction loses its part there.
+func TestAPartialRestoreHasWhatTheHealthyShardsHaveShipped(t *testing.T) {
+	h := newHistory(t)
+	h.ship(120, nil, feed.Step{h.set(110, "a=1")}, feed.Step{h.set(130, "b=1")})
+	torn := transaction(h.set(140, "a=2"), h.set(140, "c=2"))[1:]
+	gap := feed.Gap{Hashes: cluster.Point(cluster.Hash([]byte("a"))), Since: h.date(120), Until: h.date(170)}
+	h.ship(120, []feed.Gap{gap}, torn, feed.Step{h.set(150, "c=3")}, feed.Step{h.set(160, "d=1")})
+	moment, err := AllShipped(t.Context(), h.place, testOptions)
+	must(t, err)
+	if latest, partial := h.at(time.Time{}, testOptions), h.keysOf(moment, testOptions); latest != "[a=1 b=0]" || partial != "[a=1 b=1 d=1]" {
+		t.Errorf("the latest moment has %s, and the partial one %s", latest, partial)
 	}
 }
 
