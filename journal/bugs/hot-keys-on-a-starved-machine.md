@@ -34,6 +34,7 @@ On four quiet cores, in turn: 74, 30 and 32 before, and 112 and 167 after, of ca
 
 - That the cure was to leave a long queue in time. By itself it made things far worse: more attempts reached the stage in which they stalled.
 - That a train's plan could be made anew in place. An earlier attempt still had calls out, and indexed the new plan by the old one's places, which ended the gateway in one run of five. Each attempt now keeps its own.
+- That a train could take on newcomers for as long as it waited. Each counted against the gateway's room for trains, so a model tester had a third of `MGET`s and `MSET`s on other keys refused (`hot_queue_stops_other_keys`). A train in a long queue now takes no room, and stops growing once it holds up one that cannot come along.
 
 **Cost.** In a long queue a request is refused with 400 ms of its hold left. A transaction on other keys of that shard draws a ticket first.
 

@@ -51,8 +51,7 @@ func (a *attempt) enqueue(then func()) {
 		a.marking = false
 		a.noteJam()
 		if far = far && !a.leaveLongQueue(); far && held {
-			a.board(a.sharesMap)
-			a.shed(c.tempo.patience())
+			a.keepPlace()
 		} else if !far {
 			a.board(a.covers)
 			a.shed(0)

@@ -18,6 +18,21 @@ func (a *attempt) lapses(p *part) bool {
 	return a.drewAt != 0 && a.stream.c.mono()-a.drewAt > 2*wire.TurnWait && v.first
 }
 
+// keepPlace follows a round in which an attempt's turn has not come near.
+// A carrier takes on no more once a train waits for it that cannot come along. So that one waits for a hold at most.
+func (a *attempt) keepPlace() {
+	c := a.stream.c
+	if a.holdups < 2 { // the first may be of a train that has only just come
+		a.board(a.sharesMap)
+	}
+	if c.yard.idle(a.trains) {
+		a.holdups++
+	} else {
+		a.holdups = 0
+	}
+	a.shed(c.tempo.patience())
+}
+
 // shed refuses the members of a carrier that have no more than some time left. It ends the attempt if that is all of them.
 func (a *attempt) shed(needed time.Duration) {
 	c := a.stream.c

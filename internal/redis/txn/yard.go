@@ -163,14 +163,14 @@ func (y *yard) next() *train {
 	return nil
 }
 
-// couple returns a train that has waited only for the last of a carrier's trains, and now goes with them, or nil.
+// couple returns a train that has waited only for a carrier's trains, and now goes with them, or nil.
 // Computed requests can join only a carrier that has some.
 func (y *yard) couple(trains []*train, computed bool, mayBoard func(*job) bool) *train {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	t, last := trains[0], trains[len(trains)-1]
-	for _, other := range last.behind {
-		if other.ahead == 1 && !other.left && (computed || !other.computed) && t.fits(&other.load) &&
+	t, waiting := trains[0], waitingFor(trains)
+	for _, other := range waiting {
+		if other.ahead == count(waiting, other) && (computed || !other.computed) && t.fits(&other.load) &&
 			!slices.ContainsFunc(other.members, func(j *job) bool { return !mayBoard(j) }) {
 			t.requests, t.size = t.requests+other.requests, t.size+other.size
 			y.letGo(other)
@@ -178,6 +178,37 @@ func (y *yard) couple(trains []*train, computed bool, mayBoard func(*job) bool) 
 		}
 	}
 	return nil
+}
+
+// waitingFor returns the trains that wait for some, each once for each of those.
+func waitingFor(trains []*train) (waiting []*train) {
+	for _, t := range trains {
+		for _, other := range t.behind {
+			if !other.left {
+				waiting = append(waiting, other)
+			}
+		}
+	}
+	return waiting
+}
+
+func count(trains []*train, t *train) (n int) {
+	for _, other := range trains {
+		if other == t {
+			n++
+		}
+	}
+	return n
+}
+
+// idle takes in that some trains make next to no calls, so they need no room. It reports whether any other waits for them.
+func (y *yard) idle(trains []*train) (holdsUp bool) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for _, t := range trains {
+		y.visits, t.visits = y.visits-t.visits, 0
+	}
+	return waitingFor(trains) != nil
 }
 
 // clear lets others have the keys of some trains.
