@@ -192,6 +192,7 @@ func (c fetcher) Fetch(source cluster.Machine, request wire.SnapshotRequest, don
 }
 
 func (fetcher) Cancel()                        {}
+func (fetcher) Least() (whole, skipped int64)  { return 0, 0 }
 func (fetcher) Hurry(wire.Class, wire.Urgency) {}
 func (fetcher) State() []byte                  { return nil }
 func (fetcher) Arrived() int64                 { return 0 }

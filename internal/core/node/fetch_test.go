@@ -29,8 +29,9 @@ type stuckTransfer struct {
 	state     []byte
 }
 
-func (t *stuckTransfer) Arrived() int64 { return t.arrived }
-func (t *stuckTransfer) State() []byte  { return t.state }
+func (t *stuckTransfer) Least() (whole, skipped int64) { return 10_000_000, 0 }
+func (t *stuckTransfer) Arrived() int64                { return t.arrived }
+func (t *stuckTransfer) State() []byte                 { return t.state }
 
 func (t *stuckTransfer) Cancel()                                { t.done(Fetched{}, errors.New("cancelled")) }
 func (t *stuckTransfer) Hurry(class wire.Class, _ wire.Urgency) { t.class = class }
@@ -112,7 +113,7 @@ func TestAFirstCopyLeavesASourceThatWouldGoBeforeItEnds(t *testing.T) {
 		n := fetchingNode(t, fetcher)
 		n.roster.Merge([]cluster.Machine{{ID: near, Version: 9, Zone: "b", Deadline: n.time.Add(c.nearLasts)}, {ID: far, Version: 9, Zone: "a", Deadline: n.time.Add(c.farLasts)}})
 		for range 6 {
-			n.fetches.onFetch(near, &wire.Fetch{Replica: 9, Bytes: 10 * megabyte, Sources: []cluster.NodeID{near, far}})
+			n.fetches.onFetch(near, &wire.Fetch{Replica: 9, Bytes: 100 * megabyte, Sources: []cluster.NodeID{near, far}})
 			n.fetches.tick()
 			n.now.Mono, n.time = n.now.Mono+time.Second/2, n.time.Add(time.Second/2)
 			fetcher.last.arrived += c.rate / 2

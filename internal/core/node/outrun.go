@@ -64,7 +64,8 @@ func (q *fetches) leaveLateSources() {
 
 // hasBetterSource reports whether a snapshot would miss its source's end at some bytes a second, and might end in time from another.
 func (q *fetches) hasBetterSource(f *fetch, rate float64) bool {
-	rest := float64(f.Bytes - f.resumedBytes - f.arrived)
+	whole, skipped := f.transfer.Least() // the size in its order can be many times what travels
+	rest := float64(whole - skipped - f.arrived)
 	reach := rate * q.lasts(q.roster.Get(f.source)).Seconds()
 	if rate == 0 || rest <= reach {
 		return false
@@ -75,7 +76,7 @@ func (q *fetches) hasBetterSource(f *fetch, rate float64) bool {
 			return false
 		}
 		lasts := q.lasts(p)
-		return rate*lasts.Seconds() >= float64(f.Bytes) || (rest > hopeless*reach && reach > 0 && lasts > youngFetch)
+		return rate*lasts.Seconds() >= float64(whole) || (rest > hopeless*reach && reach > 0 && lasts > youngFetch)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/spotkv/spotkv/internal/base/wire"
 	"github.com/spotkv/spotkv/internal/core/node"
 	"github.com/spotkv/spotkv/internal/core/scheduler"
+	"github.com/spotkv/spotkv/internal/driver/table"
 )
 
 var _ node.Fetcher = (*Service)(nil)
@@ -40,11 +41,18 @@ func (t *transfer) Cancel() { t.cancel() }
 
 func (t *transfer) Arrived() int64 { return t.arrived.Load() }
 
-func (t *transfer) State() []byte {
+func (t *transfer) State() []byte { return t.start().State }
+
+func (t *transfer) Least() (whole, skipped int64) {
+	start := t.start()
+	return start.Least, start.Skipped
+}
+
+func (t *transfer) start() table.Start {
 	if staged := t.staged.Load(); staged != nil {
-		return (*staged).State()
+		return (*staged).Start()
 	}
-	return nil
+	return table.Start{}
 }
 
 func (t *transfer) Hurry(class wire.Class, urgency wire.Urgency) {

@@ -46,8 +46,8 @@ type Sink interface {
 type Staged interface {
 	disk.Staged
 	Sink
-	// State returns the shard's state, or nil until that has arrived. It is called while Receive runs.
-	State() []byte
+	// Start returns what has come before the rows, or zero until it has. It is called while Receive runs.
+	Start() table.Start
 }
 
 // Options connects a Service to its node.

@@ -306,4 +306,4 @@ func TestSenderWithSlowReceiversTakesMore(t *testing.T) {
 	})
 }
 
-func (*sink) State() []byte { return nil }
+func (*sink) Start() table.Start { return table.Start{} }

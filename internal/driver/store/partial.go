@@ -168,8 +168,9 @@ func (s *Store) StageResumable(shard cluster.ShardID, source cluster.NodeID) (*S
 }
 
 // begin is called once a source has answered. It returns the start of the earlier file, which is copied to the new one and checked on the way.
-func (s *Staged) begin(state []byte, skipped int64) io.Reader {
-	s.state.Store(&state)
+func (s *Staged) begin(start table.Start) io.Reader {
+	s.start.Store(&start)
+	skipped := start.Skipped
 	s.labelled = s.own != nil && s.own.writeLabel() == nil
 	if skipped == 0 || s.earlier == nil {
 		s.dropEarlier()

@@ -118,7 +118,7 @@ func TestAFetchThatHangsAtItsLabelIsTimed(t *testing.T) {
 	})))
 	defer o.close()
 	staged, _ := o.StageResumable(0, 7)
-	staged.begin(nil, 0)
+	staged.begin(table.Start{})
 	staged.Discard()
 	if !timed {
 		t.Error("the node would not see that its disk hangs")

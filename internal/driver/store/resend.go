@@ -122,6 +122,7 @@ func (o Outgoing) sendResumably(link io.Writer, newest table.Format) (writeErr, 
 	all, has := &o.store.unfinished, o.resumption.has
 	current := &sending{shard: o.resumption.shard, content: o.content, pins: []disk.Snapshot{o.Clone()}}
 	defer current.release()
+	current.content.Measured = true
 	if has.Bytes > 0 {
 		earlier := all.find(current.shard, has, link)
 		if earlier != nil {

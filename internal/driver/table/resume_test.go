@@ -73,7 +73,7 @@ func TestAFetchThatIsInterruptedEndsWithTheShardAsItIsThen(t *testing.T) {
 				stream = stream[:len(stream)/2+random.IntN(len(stream)/2)]
 			}
 			file := &memFile{}
-			arrived, err := NewWriter(file, Newest, nil).Resume(bytes.NewReader(stream), func(_ []byte, n int64) io.Reader { return bytes.NewReader(kept[:n]) })
+			arrived, err := NewWriter(file, Newest, nil).Resume(bytes.NewReader(stream), func(s Start) io.Reader { return bytes.NewReader(kept[:s.Skipped]) })
 			if try == 3 {
 				must(t, err)
 				if !maps.Equal(liveRows(t, arrived), liveRows(t, s)) || !bytes.Equal(arrived.State, s.State) {
@@ -109,3 +109,23 @@ func TestOnlyTheSoundStartOfTheSameSnapshotIsLeftOut(t *testing.T) {
 }
 
 func firstOf(err, _ error) error { return err }
+
+func TestAMeasuredSnapshotTellsNoMoreThanItsSize(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		s, _ := sampleSnapshot(t, random, 300, SharedPrefixes, Compressed)
+		s = evolve(t, random, s)
+		s.Measured = true
+		var told Start
+		file := &memFile{}
+		w := NewWriter(file, Newest, nil)
+		_, err := w.Resume(bytes.NewReader(sent(t, s, Newest)), func(start Start) io.Reader {
+			told = start
+			return bytes.NewReader(nil)
+		})
+		must(t, err)
+		if told.Least > w.size || (len(s.Only) == 0 && told.Least != w.size) {
+			t.Errorf("seed %d: it tells of %d bytes, and has %d", seed, told.Least, w.size)
+		}
+	}
+}

@@ -32,6 +32,15 @@ type Snapshot struct {
 	Skip Prefix
 	// Earlier, unless it is nil, is a snapshot of the same shard whose body this one's begins with.
 	Earlier *Snapshot
+	// Measured has it tell its receiver how large it is, which costs one more pass over Newer.
+	Measured bool
+}
+
+// Start is what a receiver learns before any rows.
+type Start struct {
+	State []byte
+	// The body has Least bytes or more, of which the sender leaves out the first Skipped.
+	Least, Skipped int64
 }
 
 // maxHeaderBytes has room for a state with many remembered replies.
@@ -51,6 +60,8 @@ type header struct {
 	Lacks []rows.Span `cbor:"6,keyasint,omitempty"`
 	// Skipped counts the bytes that are left out at the start of the body, since the receiver has them.
 	Skipped int64 `cbor:"7,keyasint,omitempty"`
+	// Least is no more than the bytes of the whole body.
+	Least int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Send writes the snapshot, or less of it after an error, for a receiver that takes formats up
@@ -129,12 +140,11 @@ func rowSender(w io.Writer, format Format) func(key, value []byte) error {
 
 // Receive writes the tables of a snapshot that is the whole of a stream. It refuses a format later than the writer's.
 func (w *Writer) Receive(stream io.Reader) (*Snapshot, error) {
-	return w.Resume(stream, func([]byte, int64) io.Reader { return bytes.NewReader(nil) })
+	return w.Resume(stream, func(Start) io.Reader { return bytes.NewReader(nil) })
 }
 
 // Resume is Receive for a receiver that has offered a Prefix. Kept returns its first bytes, as many as the sender has left out.
-// It is called before any rows arrive, with the snapshot's state.
-func (w *Writer) Resume(stream io.Reader, kept func(state []byte, skipped int64) io.Reader) (*Snapshot, error) {
+func (w *Writer) Resume(stream io.Reader, kept func(Start) io.Reader) (*Snapshot, error) {
 	r := receivers.Get().(*bufio.Reader)
 	defer receivers.Put(r)
 	r.Reset(stream)
@@ -142,7 +152,7 @@ func (w *Writer) Resume(stream io.Reader, kept func(state []byte, skipped int64)
 	if err != nil {
 		return nil, err
 	}
-	start := kept(h.State, h.Skipped)
+	start := kept(Start{State: h.State, Least: h.Least, Skipped: h.Skipped})
 	if h.Skipped > 0 {
 		r = bufio.NewReaderSize(io.MultiReader(start, r), readAhead)
 	}
