@@ -37,6 +37,7 @@ The drop alone would have passed the script, and not the true case: an entry del
 
 **Cost.** More gaps: the rule allows a factor of two, so it also drops changes that would just have fitted. Such a snapshot is sent row by row.
 
-**What is left.** Changes may still add a sixteenth twice over, and the last 8 seconds of a shipper that has just died. On links that are slower than stated, a quarter of the notice passes before the drop. A snapshot that is under way is not begun again.
+**What is left.** Changes may still add a sixteenth twice over, and the last 8 seconds of a shipper that has just died. On links that are slower than stated, a quarter of the notice passes before the drop. A snapshot that is under way is not begun again, and the first does not wait for a drop of many entries.
+With 45,000 small changes in one or two shards, about 5 and 9 of their 20 MB still travelled, and no shard was lost.
 
 **Test.** `TestLateChangesAreGivenUpOnlyIfTheyMayCostARescue` loses 2 of 16 shards without the drop. `TestASmallSnapshotLeavesOutDeletedRowsUnlessTheyAreNegligible`, `TestThePaceOfFirstCopiesCountsOnLinksThatAreNotStated`.

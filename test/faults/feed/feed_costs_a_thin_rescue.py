@@ -3,16 +3,18 @@
 All five machines get 30 s of notice, and one joins, whose link carries the keys in about SECONDS_OF_KEYS (18).
 
 Right: every key is there after the deadline. CONTROL=1 has no feed. SHIPPING=1 leaves the shipper running.
+SHARDS=1 has the keys in one shard, and CART_BYTES=400 makes the changes many and small.
 """
 from feeds import *
 
 LINK, SECONDS = 16, int(os.environ.get("SECONDS_OF_KEYS", 18))
+SHARDS, CART_BYTES = int(os.environ.get("SHARDS", 32)), int(os.environ.get("CART_BYTES", 20_000))
 
 
 def story():
     fleet = Fleet("--term-notice", "30s")
     old = fleet.spot(range(1, 6))
-    fleet.found(32)
+    fleet.found(SHARDS)
     client, feed = fleet.gateway(), Feed(fleet)
     saved = save(client, {f"order:{i}": os.urandom(20_000) for i in range(SECONDS * 100)})
     if not CONTROL:
@@ -21,7 +23,7 @@ def story():
     if not CONTROL and not os.environ.get("SHIPPING"):
         fleet.kill("shipper")
     for i in range(900):
-        saved |= save(client, {f"cart:{i % 128}": os.urandom(20_000)})
+        saved |= save(client, {f"cart:{(i + n) % 128}": os.urandom(CART_BYTES) for n in range(20_000 // CART_BYTES)})
     fleet.flags += "--link-mbit", LINK
     for name in old:
         fleet.send(signal.SIGUSR1, name)
@@ -42,7 +44,7 @@ def story():
     plan = fleet.command("recover", "--all-silent", "--dry-run")
     lost = (plan.stdout + plan.stderr).count("ALL ITS DATA IS LOST")
     say(fleet.status().get("shards"))
-    expect(not lost, f"after 30 s of notice `recover` finds no copy of {lost} of 32 shards")
+    expect(not lost, f"after 30 s of notice `recover` finds no copy of {lost} of {SHARDS} shards")
     return "every shard has a copy"
 
 
