@@ -24,7 +24,7 @@ With the queue, the six other nodes of that test serve every key, with the reade
 
 ## What it leaves
 
-A kill or a crash loses the lines that are still queued. Go writes a crash's stack itself, so on a full pipe that process hangs, and its cell treats it as silent.
+A kill or a crash loses the lines that are still queued. Go writes a crash's stack itself, which [hung on a full pipe](bugs/crash-hangs-on-a-full-log.md).
 The Go client logs to whatever logger its program gives it.
 
 Scrapers needed no change. A node's loop publishes a reading that they load atomically, and a gateway's counters are atomics. The one lock that a scrape takes is held to count the sessions.
