@@ -23,6 +23,8 @@ A fetch loses what it has when it leaves. So it is judged by the better of its o
 
 **A wrong first form** took the size from the leader's order. That counts rows that no checkpoint has stored at their full length, so a second tester had it drop, twice, a copy that would have ended in time (`rescue_drops_a_copy_that_would_end_in_time`).
 The source now measures what it will send, and says so in the snapshot's header. The figure is never too large: it leaves out rows that it would have to read from the disk.
+The same tester then had a dip of 2.5 s in the receiver's own link drop a third of a copy, which had waited behind another and so had a low average (`short_dip_costs_a_waiting_rescue`).
+A fetch now leaves for a source that lasts no longer only if it has an eighth of itself at most, or could be made twice over at the best rate that it has seen.
 
 **Cost.** A source compresses its unstored rows twice. Up to 2.6 s of the first source's work. First copies cross zones where they did not.
 

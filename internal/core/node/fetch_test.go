@@ -124,6 +124,33 @@ func TestAFirstCopyLeavesASourceThatWouldGoBeforeItEnds(t *testing.T) {
 	}
 }
 
+// The copy waits for 10 s, and then has a third of itself when its rate falls.
+func TestACopyThatHasMuchToLoseLeavesOnlyIfItCanBeginAgain(t *testing.T) {
+	const near, far = 2, 3
+	for rate, leaves := range map[int64]bool{700_000: false, 3_500_000: true} {
+		fetcher := &stuckFetcher{}
+		n := fetchingNode(t, fetcher)
+		deadline := n.time.Add(28 * time.Second)
+		n.roster.Merge([]cluster.Machine{{ID: near, Version: 9, Zone: "b", Deadline: deadline}, {ID: far, Version: 9, Zone: "a", Deadline: deadline}})
+		for second := range 20 {
+			n.fetches.onFetch(near, &wire.Fetch{Replica: 9, Sources: []cluster.NodeID{near, far}})
+			n.fetches.next = 0
+			n.fetches.tick()
+			n.now.Mono, n.time = n.now.Mono+time.Second, n.time.Add(time.Second)
+			switch {
+			case second < 10:
+			case fetcher.last.arrived < 3_500_000:
+				fetcher.last.arrived += rate
+			default:
+				fetcher.last.arrived += 1000
+			}
+		}
+		if slices.Contains(fetcher.sources, far) != leaves {
+			t.Errorf("after %d bytes a second the sources are %v", rate, fetcher.sources)
+		}
+	}
+}
+
 func TestFirstCopiesThatRunTogetherHaveDifferentSources(t *testing.T) {
 	fetcher := &stuckFetcher{}
 	n := fetchingNode(t, fetcher)

@@ -17,6 +17,9 @@ const (
 	// A source that lasts no longer is tried only if the rest would take hopeless times the time that is left.
 	// The node's own link may be the limit, and clouds take machines late.
 	hopeless = 2
+	// That link may also just have a dip. So the snapshot must have no more than littleDone of itself to lose,
+	// or time to begin again ample times over at the best rate that it has seen.
+	littleDone, ample = 1.0 / 8, 2
 	// mostOutrun bounds the sources that one snapshot leaves so.
 	mostOutrun = 2
 	// longestNotice is more than any cloud gives.
@@ -50,7 +53,11 @@ func (q *fetches) leaveLateSources() {
 	all := float64(q.intake.bytes) / passed.Seconds()
 	q.intake = intake{since: q.now.Mono}
 	for _, f := range q.queue {
-		if f.transfer == nil || f.cancelled || f.started > since || len(f.outrun) >= mostOutrun {
+		if f.transfer == nil || f.cancelled {
+			continue
+		}
+		f.bestIntake = max(f.bestIntake, all)
+		if f.started > since || len(f.outrun) >= mostOutrun {
 			continue
 		}
 		// It may only be waiting behind others, or have met a pause. So it counts with the better of the two rates.
@@ -76,7 +83,11 @@ func (q *fetches) hasBetterSource(f *fetch, rate float64) bool {
 			return false
 		}
 		lasts := q.lasts(p)
-		return rate*lasts.Seconds() >= float64(whole) || (rest > hopeless*reach && reach > 0 && lasts > youngFetch)
+		if rate*lasts.Seconds() >= float64(whole) {
+			return true
+		}
+		affordable := rest >= (1-littleDone)*float64(whole) || f.bestIntake*lasts.Seconds() >= ample*float64(whole)
+		return affordable && rest > hopeless*reach && reach > 0 && lasts > youngFetch
 	})
 }
 
