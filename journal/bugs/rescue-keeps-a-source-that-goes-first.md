@@ -22,12 +22,12 @@ It also does if it would need over twice the time that is left, since another so
 A fetch loses what it has when it leaves. So it is judged by the better of its own average and all that the node took in the last second, which excuses a pause and a wait behind others. It leaves two sources at most.
 
 **A wrong first form** took the size from the leader's order. That counts rows that no checkpoint has stored at their full length, so a second tester had it drop, twice, a copy that would have ended in time (`rescue_drops_a_copy_that_would_end_in_time`).
-The source now measures what it will send, and says so in the snapshot's header. The figure is never too large: it leaves out rows that it would have to read from the disk.
+The source now measures what it will send, and says so in the snapshot's header. At first it left out the tables that it sends only in part, as with the feed on, and so a slow source was kept again (`feed_hides_a_slow_source`). It now guesses those from their indexes.
 The same tester then had a dip of 2.5 s in the receiver's own link drop a third of a copy, which had waited behind another and so had a low average (`short_dip_costs_a_waiting_rescue`).
 A fetch now leaves for a source that lasts no longer only if it has an eighth of itself at most, or could be made twice over at the best rate that it has seen.
 
 **Cost.** A source compresses its unstored rows twice. Up to 2.6 s of the first source's work. First copies cross zones where they did not.
 
-**What is left.** A source that says that it is waiting, and sends nothing, is not left. Nor is a slow one that has no notice, though the shard may park meanwhile. Nor one of 0.10, or one whose shard still shares its tables after a split, since those tell too small a size.
+**What is left.** A source that says that it is waiting, and sends nothing, is not left. Nor is a slow one that has no notice, though the shard may park meanwhile. Nor one of 0.10, which tells no size.
 
 **Tests.** `TestAFirstCopyLeavesASourceThatWouldGoBeforeItEnds` and `TestFirstCopiesThatRunTogetherHaveDifferentSources`.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -127,5 +128,26 @@ func TestAMeasuredSnapshotTellsNoMoreThanItsSize(t *testing.T) {
 		if told.Least > w.size || (len(s.Only) == 0 && told.Least != w.size) {
 			t.Errorf("seed %d: it tells of %d bytes, and has %d", seed, told.Least, w.size)
 		}
+	}
+}
+
+func TestASnapshotOfPartOfItsTablesTellsAboutItsSize(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 3))
+	w := NewWriter(&memFile{}, Newest, nil)
+	s := &Snapshot{Only: []rows.Span{{Lo: []byte("k0000"), Hi: []byte("k1000")}}, RowBytes: 1000 * 1005, Measured: true}
+	for i := range 3000 {
+		value := make([]byte, 1000)
+		for at := range value[:500] {
+			value[at] = byte(random.Uint32())
+		}
+		must(t, w.Add(fmt.Appendf(nil, "k%04d", i), value))
+	}
+	var err error
+	s.Tables, err = w.End(nil)
+	must(t, err)
+	least, err := s.leastBody(io.Discard)
+	must(t, err)
+	if size := int64(len(sent(t, s, Newest))); least < size*9/10 || least > size*21/20 {
+		t.Errorf("it tells of %d bytes, and has %d", least, size)
 	}
 }

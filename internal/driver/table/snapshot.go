@@ -39,7 +39,7 @@ type Snapshot struct {
 // Start is what a receiver learns before any rows.
 type Start struct {
 	State []byte
-	// The body has Least bytes or more, of which the sender leaves out the first Skipped.
+	// The body has about Least bytes or more, of which the sender leaves out the first Skipped.
 	Least, Skipped int64
 }
 
@@ -60,7 +60,7 @@ type header struct {
 	Lacks []rows.Span `cbor:"6,keyasint,omitempty"`
 	// Skipped counts the bytes that are left out at the start of the body, since the receiver has them.
 	Skipped int64 `cbor:"7,keyasint,omitempty"`
-	// Least is no more than the bytes of the whole body.
+	// Least is the bytes of the whole body, or a low guess at them.
 	Least int64 `cbor:"8,keyasint,omitempty"`
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/spotkv/spotkv/internal/base/codec"
@@ -95,25 +94,6 @@ func (s *Snapshot) sendTables(link io.Writer, h *header) (writeErr, readErr erro
 	}
 	_, writeErr = link.Write(codec.AppendBytes(slices.Clone(endOfBody[:]), codec.Marshal(made)))
 	return writeErr, nil
-}
-
-// leastBody returns the bytes of those parts of the body that can be measured without a read of the disk.
-func (s *Snapshot) leastBody(link io.Writer) (least int64, writeErr error) {
-	if s.Earlier != nil {
-		return s.Earlier.leastBody(link)
-	}
-	if len(s.Only) == 0 {
-		least = s.Tables.Size()
-	}
-	var layers []rowSource
-	for _, layer := range s.Newer {
-		layers = append(layers, layerRows(layer, s.Only))
-	}
-	made, writeErr, _ := writeBody(&skipper{link: link, left: math.MaxInt64}, nil, layers) // a layer is in memory
-	for _, layout := range made {
-		least += layout.Size()
-	}
-	return least, writeErr
 }
 
 // writeBody gives the same bytes whenever it is called with the same rows. It returns the layouts of the tables that it has made.
