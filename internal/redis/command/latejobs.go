@@ -97,9 +97,12 @@ func leavesTraces(spec *Spec) bool {
 	return spec.Has(Write) && !spec.Has(internal|Script|Wraps) && !popsList && spec.Name != "sadd"
 }
 
+// keepsTraces reports whether a late write can follow the request. None follows a replay of another server's changes, which may have no sweep either.
+func (x *Request) keepsTraces() bool { return x.Format >= cluster.Format9 && !x.Following }
+
 // traceJobs is for a command that has run. One that has changed nothing counts too, since its client relies on what it has found.
 func traceJobs(x *Request, spec *Spec, args Args) error {
-	if x.Format < cluster.Format9 || !spec.Has(Write) {
+	if !spec.Has(Write) || !x.keepsTraces() {
 		return nil
 	}
 	keys, step := spec.KeysIn(args)
@@ -131,7 +134,7 @@ type flushTraces []keyspace.Head
 
 // note is for a head that the step removes.
 func (ts *flushTraces) note(x *Request, h *keyspace.Head) {
-	if x.Format >= cluster.Format9 && h.Class == keyspace.KeyRows && queueKind(h.Name) != keyspace.Absent {
+	if x.keepsTraces() && h.Class == keyspace.KeyRows && queueKind(h.Name) != keyspace.Absent {
 		*ts = append(*ts, traceHead(h.Name, everyJob))
 	}
 }
