@@ -23,7 +23,7 @@ def story():
     keys, feed = fleet.key_of_each_shard(4), Feed(fleet)
     feed.ship()
     feed.await_base()
-    time.sleep(0 if CONTROL else 30)  # the cell's date follows its wall clocks by half a millisecond a second
+    time.sleep(2 if CONTROL else 30)  # the cell's date follows its wall clocks by half a millisecond a second
     since = date(time.time() - 1)
     for n in range(WRITES):
         some = random.sample(keys, 2 if n % 5 == 0 else 1)
