@@ -65,7 +65,7 @@ A `PUBLISH` without an audience now stores its message for up to a minute, and s
 - A leader whose clocks all stand still, and which is not replaced meanwhile, takes a message for younger than it is. No process can see that.
 - Those 2 of 3,000, which Valkey does not miss. I did not trace them. An eighth of the keys shared a shard with their exchange, and such a transaction has no second round.
 - A client that reads a transaction's key in one shard and subscribes before the commit reaches the exchange, within those 50 ms, gets its message. That transaction has not been answered yet.
-- A message is missed if its leader changes between its saving and the subscriber's read. 0.9's recall covered that for Celery.
+- A message was missed if its leader changed between its saving and the subscriber's read. That was [mended in most cases](bugs/celerys-read-passes-its-subscription.md#through-two-gateways).
 - A gateway that stood still counts from the last input that its kernel received, plus 20 ms for the kernel's tick. So an earlier `SUBSCRIBE` in the same pause can miss a message.
 
 `joining_test.go`, `TestNoSubscriberGetsAMessageThatWasAnsweredBeforeItsSubscribe`, a check in every seed of `TestWaitersAndSubscribersUnderFaults`, four plants, and `messages_overtake_a_subscribe.py`.

@@ -12,12 +12,27 @@ A parked or full shard takes no subscription, and no message either, so its refu
 | Option | Verdict |
 |---|---|
 | A new leader dates old messages by the cell's running time | That can be off by most of a second, and Celery's window is a few milliseconds. With a margin it misses those, and without one it gives an earlier run's result |
-| Voters say in their votes when they stored each entry | Sound, since one of them had it before its answer. But it changes elections for this one case |
+| Voters say in their votes when they stored each entry | Sound, since one of them had it before its answer. It was built later, without the votes: see below |
 | Disconnect a new subscriber if an undated message may be its own | Celery then reads again. But every library that subscribes to a busy channel in a failover would lose its other channels' messages meanwhile |
 | Every read of a key with a channel's name waits | An ordinary read would then depend on a shard that is not its key's |
 
 **Cost.** Such a read takes a write and a read longer if it comes just behind the `SUBSCRIBE`, and waits through an outage of the channel's shard.
 
-**What is left.** The two connections go through different gateways, or a paused gateway reads the `GET` first, *and* the leader changes in that moment. `unconfirmed_subscriber_in_a_failover` shows a subscriber that sends no read, and is still expected to fail.
-
 **Test.** `TestCeleryFindsItsResultOrHearsItThoughTheLeaderChanges`, which failed without the fix.
+
+## Through two gateways
+
+That left two connections that go through different gateways, a paused gateway that reads the `GET` first, and subscribers that send no read. For them only dates can help.
+
+**A new leader now dates earlier messages** (`serve/arrivals.go`). Each replica notes when its last eight entries came, and says so as it acknowledges a new term. Elections did not have to change, since a leader waits for a majority of those replies anyway.
+A single follower's times would not do: one that was late makes an answered message look young.
+
+**A wider gap needed no failover at all.** A model found it while it wrote the test for what was left. If the key's shard held the worker's transaction up for over 50 ms, as in any takeover, the message kept the date of its prepare, and the `GET` found nothing for all that time.
+So after tries of over 25 ms, the gateway has the exchange date its messages again before it decides (`txn/messages.go`). All keys are locked by then, and none has been shown, so that date is right for every reader.
+
+**Cost.** A replica notes the time of each append, and keeps 128 bytes. A follower's first reply in a term has up to 80 bytes more, and a stored message up to five. A slow transaction with a `PUBLISH` takes one more round trip.
+
+**What is left.** A new leader dates a transaction by its prepare, and nothing from before the last eight entries. So a result is still missed if the two connections are on different gateways, the `SUBSCRIBE` comes between that prepare and the key's, *and* the channel's leader is lost before the subscription is read.
+Dates cannot close every such gap: each delay must make a message look older, so some delay makes it look too old.
+
+**Tests.** `TestANewLeaderDatesTheMessagesOfTheLast`, `TestASubscriberGetsTheMessageOfATransactionThatAnotherShardHeldUp`, three plants, and `unconfirmed_subscriber_in_a_failover`. `TestOpenBugCeleryMissesAHeldUpResultInAFailover` shows what is left.

@@ -97,6 +97,17 @@ func TestLookbackMutants(t *testing.T) {
 	t.Run("a transaction's message that is dated by its prepare alone", func(t *testing.T) {
 		simulated("TestASubscriberThatFindsNoResultGetsItsMessage", "missed a message").catch(t, edit{"core/replica/serve/publications.go", "p.date(committed.Publication, now)", "_ = committed"})
 	})
+	const inherits, arrivals = "TestANewLeaderDatesTheMessagesOfTheLast", "core/replica/serve/arrivals.go"
+	t.Run("a new leader that goes by the latest voter's arrival", func(t *testing.T) {
+		simulated(inherits, early).catch(t, edit{arrivals, "At: min(inA, inB)", "At: max(inA, inB)"})
+	})
+	t.Run("a new leader that dates no earlier message", func(t *testing.T) {
+		simulated(inherits, "missed a message").catch(t, edit{arrivals, "h.complete = config.Quorum(h.heard)", "h.complete = false"})
+	})
+	t.Run("a slow transaction's message that is dated by its prepare alone", func(t *testing.T) {
+		simulated("TestASubscriberGetsTheMessageOfATransactionThatAnotherShardHeldUp", "missed a message").catch(t,
+			edit{"core/replica/serve/publications.go", "undecided.txn == txn {", "undecided.txn == txn && false {"})
+	})
 	t.Run("a suspend that ages no message", func(t *testing.T) {
 		simulated("TestASuspendedLeaderGivesNoSubscriberAnOldMessage", early).catch(t, edit{"core/replica/serve/publications.go", "s.total += lost + time.Millisecond", "s.total = 0"})
 	})

@@ -43,6 +43,7 @@ const Format8 Format = 8
 //   - the era that a replica refutes in its messages, the shards that a report refuses, and the admissions that twins compare
 //   - the era that a replica refutes in its messages
 //   - the command _told, by which a script across shards takes its TIME in each
+//   - the entry that a message names in its exchange, and the arrivals that a follower tells a new leader
 const Format9 Format = 9
 
 // Formats is the range that a release can work in.

@@ -299,3 +299,87 @@ func TestASubscriberThatFindsNoResultGetsItsMessage(t *testing.T) {
 		}
 	})
 }
+
+// One message is answered before a SUBSCRIBE, and one after it. Two voters get both only later, and the subscriber's gateway reaches the shard only once its leader has died.
+func TestANewLeaderDatesTheMessagesOfTheLast(t *testing.T) {
+	inIdleDepot(t, 1, func(s *depot) {
+		s.ask("set warm 1")
+		leader := s.leader(0)
+		var resumes []func()
+		for _, m := range s.voters(0) {
+			if m != leader && len(resumes) < 2 {
+				resumes = append(resumes, m.process.pause(false))
+			}
+		}
+		s.ask("publish news earlier")
+		release := s.ensnare(func(from, _ *host, _ *wire.Frame) bool { return from == &s.gateways[1].host })
+		var got []string
+		sub := s.newCaller(1)
+		sub.pushed = func(v resp.Value) { got = append(got, string(v.Items[2].Text)) }
+		sub.do("subscribe news", func(resp.Value) {})
+		s.pass(20 * time.Millisecond)
+		s.ask("publish news later")
+		for _, resume := range resumes {
+			resume()
+		}
+		s.pass(20 * time.Millisecond)
+		s.destroy(leader)
+		s.ask("set warm 2")
+		release(false)
+		s.pass(5 * time.Second)
+		if slices.Contains(got, "earlier") {
+			fail("a subscriber got a message from before its SUBSCRIBE", "%v", got)
+		} else if len(got) != 1 {
+			fail("a subscriber missed a message", "it got %v", got)
+		}
+	})
+}
+
+// hearsAHeldUpResult has a worker's transaction reach the key's shard 100 ms late. Meanwhile Celery subscribes through one gateway,
+// and finds no result through the other. Then comes what is to happen at the channel's shard, once the transaction has been answered.
+func hearsAHeldUpResult(s *depot, then func(exchange cluster.ShardID)) (heard bool) {
+	shardOf := func(hash uint64) cluster.ShardID { return s.owners.ShardOf(hash) }
+	key := "celery-task-meta-"
+	for shardOf(cluster.Hash([]byte(key))) == shardOf(command.Topic{Name: key}.Exchanges()[0]) {
+		key += "x"
+	}
+	releaseTry := s.ensnare(func(_, _ *host, f *wire.Frame) bool {
+		return slices.ContainsFunc(f.Requests, func(q wire.Request) bool { return q.Write && q.Shard == shardOf(cluster.Hash([]byte(key))) })
+	})
+	releaseSubscriber := s.ensnare(func(from, _ *host, _ *wire.Frame) bool { return from == &s.gateways[1].host })
+	stored, found := false, true
+	s.newCaller(0).do(fmt.Sprintf("multi;set %s done;publish %s done;exec", key, key), func(v resp.Value) { stored = v.Kind == resp.Array })
+	s.pass(80 * time.Millisecond)
+	sub := s.newCaller(1)
+	sub.pushed = func(resp.Value) { heard = true }
+	sub.do("subscribe "+key, func(resp.Value) {})
+	s.newCaller(0).do("get "+key, func(v resp.Value) { found = v.Kind != resp.Nil })
+	s.pass(20 * time.Millisecond)
+	releaseTry(true)
+	if !s.await(time.Second, func() bool { return stored }) || found {
+		fail("a story went another way", "the read did not come before the result")
+	}
+	then(shardOf(command.Topic{Name: key}.Exchanges()[0]))
+	releaseSubscriber(false)
+	s.pass(5 * time.Second)
+	return heard
+}
+
+func TestASubscriberGetsTheMessageOfATransactionThatAnotherShardHeldUp(t *testing.T) {
+	inIdleDepot(t, 4, func(s *depot) {
+		if !hearsAHeldUpResult(s, func(cluster.ShardID) {}) {
+			fail("a subscriber missed a message", "which its read had not found")
+		}
+	})
+}
+
+// A new leader dates a transaction's message by its prepare.
+func TestOpenBugCeleryMissesAHeldUpResultInAFailover(t *testing.T) {
+	var heard bool
+	inIdleDepot(t, 4, func(s *depot) {
+		heard = hearsAHeldUpResult(s, func(exchange cluster.ShardID) { s.destroy(s.leader(exchange)) })
+	})
+	if !heard {
+		t.Skip("expected to fail: it has neither found nor heard its result (journal/bugs/celerys-read-passes-its-subscription.md)")
+	}
+}

@@ -30,6 +30,9 @@ const (
 
 var exchangeHashes = Topic{Kind: Pattern}.Exchanges()
 
+// IsExchange reports whether a hash is that of one of the plain channels' exchanges.
+func IsExchange(hash uint64) bool { return slices.Contains(exchangeHashes, hash) }
+
 // Turn has a message's publisher, its number among that one's messages, and the last number at each other exchange that it has just used.
 type Turn []byte
 

@@ -98,11 +98,17 @@ type logged struct {
 	at       cluster.Millis
 	previous audience
 	Message
+	// entry is the first of the shard's log that can have published it, or zero. It needs cluster.Format9.
+	entry uint64
 }
 
 func readLogged(element []byte) logged {
 	r := codec.NewReader(element)
-	return logged{cluster.Millis(r.Uint()), r.Bytes(), readMessage(&r)}
+	m := logged{at: cluster.Millis(r.Uint()), previous: r.Bytes(), Message: readMessage(&r)}
+	if r.More() {
+		m.entry = r.Uint()
+	}
+	return m
 }
 
 // exchange is one that a command has opened. Its changes count once commit is called.
@@ -190,7 +196,11 @@ func (e *exchange) publish(m Message, keep bool) (subscribers int64) {
 		if m.Number%trimEvery == 0 || e.log.Bytes > MaxLogBytes {
 			e.trim(e.x.Now.Add(-MessageLife))
 		}
-		e.log.Push(m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous)), keyspace.Right)
+		element := m.append(codec.AppendBytes(codec.AppendUints(nil, uint64(e.x.Now)), previous))
+		if e.x.Format >= cluster.Format9 {
+			element = codec.AppendUints(element, e.x.Entry)
+		}
+		e.log.Push(element, keyspace.Right)
 	}
 	subscribers, _, _ = e.count(to)
 	return subscribers

@@ -12,6 +12,9 @@ import (
 
 // This file is an exchange's side of the messages that overtake a subscription: see pubsub/joining.go.
 
+// mostInherited bounds the messages of earlier leaders that one read dates.
+const mostInherited = 1024
+
 // Lookback asks for the messages after some number that are not addressed to the listener: All, or those that were saved Within some time.
 // With neither it only asks where the log ends.
 type Lookback struct {
@@ -58,9 +61,31 @@ func (e *exchange) lookBack(back *Lookback) (ages []Age, after uint64) {
 			ages, after = append(ages, Age{p.Number, age}), min(after, p.Number-1)
 		}
 	}
+	for _, a := range e.inheritedAges(after, back.Within) {
+		ages, after = append(ages, a), a.Number-1
+	}
 	slices.Reverse(ages)
 	if back.All {
 		return ages, back.After
 	}
 	return ages, max(after, back.After)
+}
+
+// inheritedAges returns those of the messages up to some number that earlier leaders may have answered within a time, the latest first.
+func (e *exchange) inheritedAges(last uint64, within time.Duration) (ages []Age) {
+	inherited := e.x.Inherited
+	gone := e.latest() - uint64(e.log.Ordered())
+	if len(inherited) == 0 || last <= gone || e.x.Arrived-inherited[len(inherited)-1].At >= within {
+		return nil
+	}
+	e.log.Each(0, int(last-gone), true, func(element []byte) bool {
+		m := readLogged(element)
+		at, known := eval.ArrivalOf(inherited, m.entry)
+		if !known || e.x.Arrived-at >= within {
+			return false
+		}
+		ages = append(ages, Age{m.Number, e.x.Arrived - at})
+		return len(ages) < mostInherited
+	})
+	return ages
 }

@@ -13,17 +13,15 @@ import (
 // mostPublications bounds those that a leader remembers, at 24 bytes each.
 const mostPublications = 8192
 
-// promptCommit is how soon after its prepare a transaction's commit must come to date its messages anew. After a longer wait,
-// a client may have read its other shards' keys and subscribed again, and would take the message for a later one.
-const promptCommit = 50 * time.Millisecond
-
 // publications is when a leader saved its latest writes that publish messages. It lasts for one term, so all its times are of one clock.
 type publications struct {
 	unsaved []unsavedPublication
 	// saved has the oldest first. Workers read it, so no element ever changes.
 	saved []eval.Publication
-	// prepared are those of transactions, for promptCommit.
+	// prepared are those of transactions that have yet to end.
 	prepared []preparedPublication
+	// inherited dates those of earlier terms.
+	inherited inheritance
 }
 
 type preparedPublication struct {
@@ -60,14 +58,12 @@ func (p *publications) save(index uint64, now time.Duration) {
 // A transaction across shards is answered only after each has applied its part. Until the last has prepared, a read can find
 // its keys unchanged, and a subscription from before that read is owed its messages. So those are dated again as the commit comes.
 func (l *Leader) notePublications(q *request, call *eval.Call) {
-	p, now := &l.publications, l.front.now+l.front.suspends.total
+	p, now := &l.publications, l.front.clock()
 	p.note(call.Published, l.last+1)
 	if q.step == nil {
 		return
 	}
-	for len(p.prepared) > 0 && now-p.prepared[0].at > promptCommit {
-		p.prepared = fifo.Drop(p.prepared, 1)
-	}
+	p.prepared = slices.DeleteFunc(p.prepared, func(old preparedPublication) bool { return !l.tip.Txns.Get(old.txn).Prepared() })
 	if q.step.Kind.Locks() {
 		spansShards := q.step.Home != l.shard.id || len(q.step.Shards) > 0
 		for i := 0; spansShards && i < len(call.Published); i++ {
@@ -78,8 +74,18 @@ func (l *Leader) notePublications(q *request, call *eval.Call) {
 		return
 	}
 	for _, committed := range p.prepared {
-		if committed.txn == q.step.ID && l.tip.Txns.Get(q.step.ID).Prepared() {
+		if committed.txn == q.step.ID && now-committed.at <= wire.PromptCommit {
 			p.date(committed.Publication, now)
+		}
+	}
+}
+
+// noteUndecided dates a transaction's messages anew, since its gateway has yet to decide it. No client can have seen any of its keys.
+func (p *publications) noteUndecided(txn wire.TxnID, now time.Duration) {
+	for i := range p.prepared {
+		if undecided := &p.prepared[i]; undecided.txn == txn {
+			undecided.at = now
+			p.date(undecided.Publication, now)
 		}
 	}
 }
@@ -91,6 +97,7 @@ func (p *publications) date(next eval.Publication, now time.Duration) {
 
 func (l *Leader) showPublications(call *eval.Call, q *request) {
 	call.Publications, call.Arrived = l.publications.saved, q.arrived+l.front.suspends.total
+	call.Inherited = l.inheritedArrivals()
 }
 
 // suspends sums the times for which the monotonic clock has stood still, as the wall clock shows them. Without those a message
