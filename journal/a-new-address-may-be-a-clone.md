@@ -42,6 +42,7 @@ The first form had two flaws, which a model found by reading it again:
 
 A model tester then found a third, on real processes (`clones_resume_on_empty_witnesses`). The suspicion ended once no replica waited to be admitted, so a machine with no replica was never under it.
 Where most machines are empty, those granted the clones' claims, and old values were served. An empty machine now stays under suspicion until its planner says that every shard serves.
+That fix also took any run marker as proof, for the sake of empty machines. The tester saw that a clone can write its own, and crash before it has stored its record (`TestAClonesOwnRunMarkerProvesNothing`). A marker now counts only through the replicas that it resumes.
 
 ## Why a suspect grants no claim
 

@@ -97,6 +97,36 @@ func TestAnEmptyMachineAtANewAddressIsNoCopyOnceItsCellServes(t *testing.T) {
 	})
 }
 
+// Each clone's first run writes a batch and its run marker, and crashes before it has stored its new address.
+func TestAClonesOwnRunMarkerProvesNothing(t *testing.T) {
+	inCellOfSix(t, func(s *stage) {
+		taken := snapshot(s.running())
+		clones := s.cloneAll(taken)
+		mend := s.sever(append(hostsOf(clones), &s.operator.host)...)
+		for i, m := range clones {
+			s.boot(m)
+			ghost := m.node.Self()
+			ghost.Boot, ghost.Version = ghost.Boot+1, ghost.Version+1
+			f := &wire.Frame{Header: wire.Header{Cluster: s.spec.ID, From: 1, To: m.id, Wall: epoch.Add(s.now)}}
+			f.Control = []wire.Control{&wire.Machines{List: []cluster.Machine{ghost}}}
+			m.process.deliver(m.process, f, "") // a node that outbids another run writes a batch
+			s.pass(5 * time.Second)
+			s.kill(m)
+			m.image.Identity = taken.images[i].Identity
+		}
+		for _, m := range clones {
+			s.boot(m)
+		}
+		s.pass(unheardFor)
+		if leadsAny(clones) {
+			fail(cloneLeads, "at its second start")
+		}
+		s.vanish(clones...)
+		mend()
+		s.seeds.fixed, s.unobserved = []string{taken.of[0].facts.Addr}, false
+	})
+}
+
 // The snapshots are from a release that recorded no facts. Their clones can read a cloud's ids, but have nothing to compare those with.
 func TestFactsThatOnlyACloneHasRecordedProveNothing(t *testing.T) {
 	inCellOfSix(t, func(s *stage) {
