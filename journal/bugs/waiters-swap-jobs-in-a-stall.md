@@ -18,5 +18,7 @@
 **Cost.** A waiter whose other shard is down holds up those behind it for its hold, where it was 0.3 s. The first waiter of a burst always did.
 
 **What is left.** After its hold it loses its turn. A list hands out only its first element, so the others must then either take that job or all stop for one worker's shard.
+A waiter on several tags also has no place until its first look at them is answered, so a later client can pass it if one of their shards stalls just then. To hold the line for it would stop a healthy queue for each worker that comes with a key on a dead shard.
+`TestOpenBugAWaiterAcrossTagsIsPassedDuringItsFirstLook` shows that.
 
 **Tests.** `TestWaitersOfABurstKeepTheirOrderThroughAStall`, which failed without the fix, and `TestAWaiterWhoseShardIsDownHoldsUpItsBurstOnlyForAHold`.

@@ -236,3 +236,21 @@ func TestAWaiterWhoseShardIsDownHoldsUpItsBurstOnlyForAHold(t *testing.T) {
 		time.Sleep(time.Minute) // for the calls that release keys
 	})
 }
+
+func TestOpenBugAWaiterAcrossTagsIsPassedDuringItsFirstLook(t *testing.T) {
+	openBug(t, "a later waiter got the first job", func(t *testing.T) bool {
+		until := time.Now().Add(time.Second)
+		dial, stop := servePipesOver(t, distant{commandtest.NewCluster(16), func(call router.Call) time.Duration {
+			if mentions(call, "urgent") {
+				return time.Until(until)
+			}
+			return 0
+		}}, Options{})
+		defer stop()
+		defer time.Sleep(time.Minute) // for the calls that release keys
+		dial().block("blpop urgent jobs 0")
+		second := dial().block("blpop jobs 0")
+		dial().block("rpush jobs 0 1")
+		return string(second.read().Items[1].Text) == "0"
+	})
+}
