@@ -131,11 +131,11 @@ func (r *Receiver) readPiece(in Source, id uint64, size, n int) (*Frame, error) 
 		f = &incoming{size: size, skipped: size > LargeBytes && !r.Room.Take(size)}
 		r.unfinished[id] = f
 	}
-	if size != f.size || n > min(pieceBytes, size-f.arrived) || len(r.unfinished) > maxUnfinished {
+	if size != f.size || n > min(PieceBytes, size-f.arrived) || len(r.unfinished) > maxUnfinished {
 		return nil, fmt.Errorf("%w: a piece does not fit its frame", codec.ErrMalformed)
 	}
 	if f.skipped {
-		f.body, size = f.body[:0], pieceBytes
+		f.body, size = f.body[:0], PieceBytes
 	}
 	var err error
 	if f.body, err = r.readBody(in, f.body, n, size); err != nil {

@@ -18,7 +18,8 @@ const (
 	// LargeBytes is the payload from which a message travels in pieces, so that others
 	// can pass it.
 	LargeBytes = 32 << 10
-	pieceBytes = 16 << 10
+	// PieceBytes is the most in one piece.
+	PieceBytes = 16 << 10
 	// compressedID is no frame's number.
 	compressedID = 0
 )
@@ -159,25 +160,32 @@ func (s *Sender) queue(key flowKey, own, shared []byte) {
 // AppendPieces appends pieces until it has added so many bytes, or none is left.
 func (s *Sender) AppendPieces(dst []byte, bytes int) []byte {
 	for end := len(dst) + bytes; len(dst) < end && len(s.flows) > 0; {
-		i := s.next()
-		f := s.flows[i]
-		o := &f.waiting[0]
-		body := o.own[min(o.sent, len(o.own)):]
-		if len(body) == 0 {
-			body = o.shared[o.sent-len(o.own):]
-		}
-		body = body[:min(len(body), pieceBytes)]
-		dst = append(appendSum(codec.AppendUints(dst, uint64(len(body))<<1|1, o.id, uint64(o.size())), len(dst), body), body...)
-		if o.sent += len(body); o.sent < o.size() {
-			continue
-		}
-		s.queued, s.copied = s.queued-o.size(), s.copied-len(o.own)
-		*o, f.waiting, s.flows = outgoing{}, f.waiting[1:], slices.Delete(s.flows, i, i+1)
-		if len(f.waiting) > 0 {
-			s.flows = append(s.flows, f)
-		} else {
-			delete(s.byKey, f.key)
-		}
+		dst = s.AppendPiece(dst, PieceBytes)
+	}
+	return dst
+}
+
+// AppendPiece appends one piece of at most so many bytes, which are no more than PieceBytes. Some large message must be waiting.
+func (s *Sender) AppendPiece(dst []byte, most int) []byte {
+	i := s.next()
+	f := s.flows[i]
+	o := &f.waiting[0]
+	body := o.own[min(o.sent, len(o.own)):]
+	if len(body) == 0 {
+		body = o.shared[o.sent-len(o.own):]
+	}
+	body = body[:min(len(body), most)]
+	dst = append(appendSum(codec.AppendUints(dst, uint64(len(body))<<1|1, o.id, uint64(o.size())), len(dst), body), body...)
+	o.sent += len(body)
+	if o.sent < o.size() {
+		return dst
+	}
+	s.queued, s.copied = s.queued-o.size(), s.copied-len(o.own)
+	*o, f.waiting, s.flows = outgoing{}, f.waiting[1:], slices.Delete(s.flows, i, i+1)
+	if len(f.waiting) > 0 {
+		s.flows = append(s.flows, f)
+	} else {
+		delete(s.byKey, f.key)
 	}
 	return dst
 }

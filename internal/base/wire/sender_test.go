@@ -93,7 +93,7 @@ func TestWhatPassesALargeMessage(t *testing.T) {
 		if c.passes {
 			slices.Reverse(want)
 		}
-		if !reflect.DeepEqual(got, want) || signs < large/pieceBytes {
+		if !reflect.DeepEqual(got, want) || signs < large/PieceBytes {
 			t.Errorf("%s: want passing to be %t; got %d frames, and %d signs of life", name, c.passes, len(got), signs)
 		}
 	}
@@ -159,7 +159,7 @@ func inPieces() []byte {
 
 func TestNoFlippedBitIsDelivered(t *testing.T) {
 	good := inPieces()
-	for _, from := range []int{0, pieceBytes, len(good) - 64} {
+	for _, from := range []int{0, PieceBytes, len(good) - 64} {
 		for bit := range 8 * 64 {
 			b := bytes.Clone(good)
 			b[from+bit/8] ^= 1 << (bit % 8)
@@ -171,7 +171,7 @@ func TestNoFlippedBitIsDelivered(t *testing.T) {
 }
 
 func TestLengthAloneAllocatesLittle(t *testing.T) {
-	for _, prefix := range [][]uint64{{MaxFrameBytes << 1}, {pieceBytes<<1 | 1, 1, MaxFrameBytes}} {
+	for _, prefix := range [][]uint64{{MaxFrameBytes << 1}, {PieceBytes<<1 | 1, 1, MaxFrameBytes}} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err := readAll(t, fmt.Append(codec.AppendUints(nil, prefix...), "sum and a little"))

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
@@ -67,4 +68,9 @@ func (r *Roster) Deadline(p *Peer, now cluster.Millis) cluster.Millis {
 		return now.Add(left)
 	}
 	return p.Deadline
+}
+
+// AnyDoomed reports whether some machine that answers has a notice.
+func (r *Roster) AnyDoomed() bool {
+	return slices.ContainsFunc(r.known, func(p *Peer) bool { return p.Doomed() && !p.Silent() })
 }

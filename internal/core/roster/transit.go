@@ -42,10 +42,23 @@ func (r *Roster) Time(p *Peer, f *wire.Frame, wall cluster.Millis) (trip time.Du
 // Address fills in what the header of a frame that is about to leave says of its receiver.
 func (r *Roster) Address(f *wire.Frame) {
 	f.ToLinkRate, f.CrossesZones = 0, false // frames are reused
+	f.ToAnchor = false
 	if p := r.byID[f.To]; p != nil {
 		f.ToLinkRate, f.CrossesZones = p.LinkRate, p.Zone != r.self.Zone
+		f.ToAnchor = p.OnDemand && !r.self.OnDemand && !r.mayNeedAnchors()
 		if p.transit.at != 0 && r.now-p.transit.at <= echoFor {
 			f.Echo = wire.EchoOf(p.transit.latest)
 		}
 	}
+}
+
+// mayNeedAnchors reports whether a rescue may wait for an on-demand machine, or a write, which it does once two other voters are missing.
+func (r *Roster) mayNeedAnchors() bool {
+	missing := 0
+	for _, p := range r.known {
+		if p.Silent() && !p.Gone && !p.Fenced && !p.OnDemand {
+			missing++
+		}
+	}
+	return missing >= 2 || r.AnyDoomed()
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,7 +28,20 @@ func (d *directIO) retransmitting() bool {
 
 func (d *directIO) tally() (tally, bool) {
 	info, ok := d.info()
-	return tally{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Rcv_ooopack}, ok
+	return tallyOf(&info), ok
+}
+
+func tallyOf(info *unix.TCPInfo) tally {
+	return tally{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Rcv_ooopack}
+}
+
+func (d *directIO) path() (path, bool) {
+	info, ok := d.info()
+	return path{
+		trip:      time.Duration(info.Rtt) * time.Microsecond,
+		leastTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		packets:   tallyOf(&info),
+	}, ok
 }
 
 // infoCall is the result of asking for TCP_INFO, kept to save allocations.

@@ -19,4 +19,6 @@ func (d *directIO) retransmitting() bool { return false }
 
 func (d *directIO) tally() (tally, bool) { return tally{}, false }
 
+func (d *directIO) path() (path, bool) { return path{}, false }
+
 func setSegmentSize(uintptr, int) error { return nil }

@@ -31,9 +31,12 @@ func slowLink(bytesPerSecond int64) *link {
 }
 
 // pace is a connection's part. All connections share the sender's own link, but each
-// takes the receiver's to be free, since it cannot know who else is sending there.
+// takes the receiver's to be free, since it cannot know who else is sending there. If it is not, see share.go.
 type pace struct {
 	own, far *link
+	// share applies only while the connection leads to an anchor.
+	share    share
+	toAnchor bool
 	// resting means that the next piece waits for a timer. Small frames still leave.
 	resting bool
 }
@@ -44,11 +47,30 @@ func (p *pace) learn(own *link, farRate int64) {
 	}
 }
 
-func (p *pace) applies() bool { return p.own != nil || p.far != nil }
+// window returns the share that applies now. One that is lifted for a moment is not forgotten.
+func (p *pace) window() share {
+	if !p.toAnchor {
+		return share{}
+	}
+	return p.share
+}
+
+func (p *pace) applies() bool { return p.own != nil || p.far != nil || p.window().applies() }
+
+// reviewShare asks the kernel about the path, at most once in a round trip. It needs the lock.
+func (c *conn) reviewShare() {
+	now := time.Now()
+	if !c.pace.toAnchor || !c.pace.share.due(now) {
+		return
+	}
+	if p, ok := c.socket.direct.path(); ok {
+		c.pace.share.review(p, now)
+	}
+}
 
 // rest holds further pieces back until both links have carried one of so many bytes. It needs the lock.
 func (c *conn) rest(bytes int, shared *room) {
-	now, wait := time.Now(), time.Duration(0)
+	now, wait := time.Now(), c.pace.window().timeFor(bytes)
 	for _, l := range [...]*link{c.pace.own, c.pace.far} {
 		if l != nil {
 			wait = max(wait, l.ReserveN(now, bytes).DelayFrom(now))

@@ -62,6 +62,7 @@ func (c *conn) send(f *wire.Frame, shared *room, own *link, handOff bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pace.learn(own, f.ToLinkRate)
+	c.pace.toAnchor = f.ToAnchor
 	// One peer that has stopped reading must leave room for the others.
 	limit, ownLimit := maxQueuedBytes, int(min(maxQueuedBytes, shared.limit/2))
 	if c.socket == nil {
@@ -145,8 +146,9 @@ func (c *conn) takeBatch(shared *room) *[]byte {
 		if batch == nil {
 			batch = borrow()
 		}
+		c.reviewShare()
 		if small := len(*batch); c.pace.applies() {
-			*batch = c.out.AppendPieces(*batch, 1)
+			*batch = c.out.AppendPiece(*batch, c.pace.window().pieceBytes())
 			c.rest(len(*batch)-small, shared)
 		} else {
 			*batch = c.out.AppendPieces(*batch, max(small, unsentBytes))

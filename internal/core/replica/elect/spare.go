@@ -2,7 +2,6 @@ package elect
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/core/roster"
@@ -46,7 +45,7 @@ func (s *spare) earn(peers *roster.Roster, now time.Duration) {
 	s.shards = min(s.shards+rate*(now-s.at).Seconds(), most)
 	s.at = now
 	// No pace may outrank a deadline.
-	s.waived = slices.ContainsFunc(peers.Known(), func(p *roster.Peer) bool { return p.Doomed() && !p.Silent() })
+	s.waived = peers.AnyDoomed()
 }
 
 // Spare returns for how many shards background work may start now.
