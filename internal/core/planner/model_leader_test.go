@@ -182,7 +182,7 @@ func (m *model) addLearner(s *replicaSet, h *host, replaces cluster.ReplicaID, s
 			m.tb.Fatalf("a learner in %s to replace %d in %+v", pool, replaces, s.config)
 		}
 	}
-	unfit := (h.Failing() && m.safe(s) >= cluster.SavePools) || (h.AtRisk && (standby || m.safe(s) == cluster.ReplicationFactor))
+	unfit := (h.Failing() && m.safe(s) >= cluster.SavePools) || ((h.AtRisk || h.LongSlow) && (standby || m.safe(s) == cluster.ReplicationFactor))
 	if unfit || (standby && h.OnDemand) || (replaces == 0 && !standby && s.config.Voters(cluster.Incoming) == cluster.ReplicationFactor) {
 		m.tb.Fatalf("a learner on %+v to replace %d in %+v", h.Machine, replaces, s.config)
 	}
