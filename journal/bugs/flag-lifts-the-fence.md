@@ -20,8 +20,8 @@ So the running server is as before, and the documented way back, which rewrites 
 
 **What is left.** A Redis cluster refuses `REPLICAOF`, and the cut-over then names the servers that have only the first fence. A cut-over that is killed just as it ends leaves only the first too.
 
-**A settings file that is made anew cannot be fenced.** A restarted server is made of its program, its flags, its file and its data. Take a container with no volume, or one that saves nothing.
+**A server that keeps nothing cannot be fenced.** A restarted server is made of its program, its flags, its file and its data. Take a container with no volume, or one that saves nothing.
 It gets all four afresh, and no command of a client changes what makes them. So it is the same server whatever a cut-over has done, and it takes writes, as it did before.
-A server with lasting data is no better off, unless the cut-over spoils that data, which is the way back. This has had no independent reader.
+An independent model reader accepted that, and no more. A server whose settings are made anew may have a lasting ACL file, in which the users' rights to write could be taken away, also in a Redis cluster. That was not built, so both cases are open.
 
 **Test.** `TestAFlagDoesNotLiftTheFenceAtARestart`, `flag_lifts_the_fence`. `TestOpenBugASourceWithNewSettingsTakesWritesAfterARestart` shows the rest.

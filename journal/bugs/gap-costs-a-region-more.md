@@ -24,7 +24,7 @@ So each key has a prefix of its changes, each transaction is whole or absent, an
 **Cost.** One more save of the plan for each segment behind a gap, and about 20 bytes of the follower's memory for each held key.
 
 **What is left.** The gap's own shards lose all since the gap. The feed does not tell a transaction from requests that were only committed together, so hot keys in pipelines can spread the loss to most requests.
-A request that has only read a held key is not held. One follower also carries [fewer changes](../second-region.md) than the largest fleet makes.
+A request that has only read a held key is not held, so the region can have an effect without its cause. It could not while it stopped before the gap. One follower also carries [fewer changes](../second-region.md) than the largest fleet makes.
 
 **Test.** `TestASieveHoldsBackOnlyWhatAGapHasTouched`, `TestAGapInOneShardDoesNotStopTheFollower`, `TestALostRegionCostsOnlyWhatAGapHasTouched`, `TestABaseMakesUpForAGapThatTheFollowerHasGoneBeyond`.
 While the feed lacks a base, a failed one is tried again within four minutes: `TestABaseThatIsAwaitedIsTriedAgainWithinMinutes`.
