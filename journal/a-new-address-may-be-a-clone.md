@@ -59,3 +59,6 @@ A shard with X, Y and Z as voters then has a leader on both sides. So the first 
 
 Where three of a shard's five voters reboot together and all get new addresses, the shard waits for `--trust-copy`, unless a cloud identifies their disks.
 That is a whole Kubernetes cluster that reboots without `--cloud`, or on disks whose serial number a node cannot read, and machines that get new addresses by DHCP. One or two new addresses heal as before, if all machines return.
+
+The chart's spot pods cannot be given that flag, since a changed pod starts empty. They need `recover --accept-data-loss`, which brought back all 60 keys of six such processes in one run.
+A command that gives the operator's word to running nodes would be better, and was not built.

@@ -1,7 +1,8 @@
 # Why a cluster with all its writes can still wait
 
 Some shards wait after a whole cluster has restarted, though no write is missing. In a few cases an orderly stop waits where a crash would not.
-A model went through each case, to end the wait or to prove it. This page has the proofs. None of these waits could be ended without giving up another promise.
+A model went through each case, to end the wait or to prove it. This page has the proofs, which a second model checked.
+The rule below shows only that one of each pair of starts must wait, and not which. The waits about time and about parking are not proved to be needed.
 
 ## One rule covers the stops
 
@@ -39,7 +40,7 @@ Three waits are worse than a crash. In each, R is what `SIGUSR1` promises, and s
 
 **The attempt.** Letting a restart in place resume on two grants ends the first of those waits. In both sizes of cell the story then loses a confirmed write. That change is kept as the planted bug "a restart in place needs no more machines than after a crash".
 
-**The other choice** is to give `SIGUSR1` a crash's P. Every reboot then needs all voters, so a cluster no longer returns from one without a zone. That [was tried](copies-never-elect.md#an-orderly-stop-and-a-crash), and broke a promise.
+**The other choice** is to give `SIGUSR1` a crash's P. Every reboot then needs all voters. A cell of five or six would no longer return from one without one machine, nor a larger cell without a zone. That [was tried](copies-never-elect.md#an-orderly-stop-and-a-crash), and broke a promise.
 
 ## The other waits
 
@@ -49,6 +50,8 @@ Three waits are worse than a crash. In each, R is what `SIGUSR1` promises, and s
 | Three machines in three pools, which joined since these disks last ran, stay away | The same, with the shards on those three |
 | The last machine of a slow shutdown stays away | It was a wave that spared that machine. The shards parked on it, and have since gained new machines behind a cut |
 | A shard loses the voter that it parks on | That voter got the last acknowledgement, and is only cut off. [No further round helps](bugs/parked-then-one-fault.md), since some message is always the last |
-| No time daemon runs, and half of the cell stays away | The absent machines ran on, and have a later time |
 
 The two about parking hold only for voters that have rows. Voters without rows could keep a majority on the machines that stay, and were not built.
+
+**No proof: the wait with no time daemon,** where half of the cell stays away. The absent machines may have a later time, but that puts only lifetimes at risk.
+A shard could refuse just the commands with lifetimes, or shift its lifetimes when the halves meet. Neither was tried, so this wait is an open bug.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/budget"
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/base/codec"
 	"github.com/spotkv/spotkv/internal/base/disk"
 	"github.com/spotkv/spotkv/internal/base/eval"
 	"github.com/spotkv/spotkv/internal/base/wire"
@@ -67,6 +69,18 @@ func openSample(t *testing.T, disks string, i int, post func(func())) (*store.St
 	return opened, contents
 }
 
+// recordedAddr returns the address at which a sample's node last ran, or "" for an empty disk.
+func recordedAddr(t *testing.T, contents disk.Contents) string {
+	var identity struct{ Self cluster.Machine }
+	if contents.Identity == nil {
+		return ""
+	}
+	if err := codec.Unmarshal(contents.Identity, &identity); err != nil {
+		t.Fatal(err)
+	}
+	return identity.Self.Addr
+}
+
 // revive starts the nodes of a sample with their clocks at a time, for which a time daemon vouches.
 func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived {
 	r, started := &revived{t: t, wake: make(chan struct{}, 1)}, time.Now()
@@ -76,8 +90,9 @@ func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived
 	}
 	for i := range nodes {
 		opened, contents := openSample(t, disks, i, r.post)
-		// The unpacked directories are copies, and start at new addresses. So they need what the manual asks of a cluster of those.
-		options := node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20), TrustCopy: true}
+		// From 0.10 on an unpacked directory is known to be a copy, so it needs what the manual asks of a cluster of those.
+		options := node.Options{Machine: sampleMachine(i, pools), Memory: budget.ForNode(32 << 20), TrustCopy: contents.Seal != 0}
+		options.Machine.Addr = cmp.Or(recordedAddr(t, contents), options.Machine.Addr)
 		n, err := node.New(options, node.Env{
 			Network: r, Disk: opened, Fetcher: fetcher{r, opened}, Evaluator: workers{command.NewEvaluator(script.New), r},
 			Rand: rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler), Kernel: cluster.Kernel{Synchronized: true},
@@ -87,7 +102,7 @@ func revive(t *testing.T, disks string, nodes, pools int, at time.Time) *revived
 		}
 		r.nodes, r.spec = append(r.nodes, n), n.Spec()
 	}
-	r.router = router.New(router.Options{Session: 1, Seeds: []string{sampleNodeName(0)}, Hold: patience}, r, rand.New(rand.NewPCG(2, 0)))
+	r.router = router.New(router.Options{Session: 1, Seeds: []string{r.nodes[0].Self().Addr}, Hold: patience}, r, rand.New(rand.NewPCG(2, 0)))
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	found := make(chan struct{})

@@ -62,7 +62,7 @@ func TestOpenBugRevertedMachinesConfirmAWriteThatIsThenLost(t *testing.T) {
 		lost = confirmed && err == nil && count == 0
 	})
 	if lost {
-		t.Skip("expected to fail (journal/losses-that-no-rule-prevents.md): the confirmed write is gone")
+		t.Skip("expected to fail (journal/two-losses-that-stay-open.md): the confirmed write is gone")
 	}
 	t.Error("the bug no longer shows: make this an ordinary test")
 }

@@ -42,7 +42,7 @@ func (s *stage) meetStartingOriginals(writes int64) {
 }
 
 // haltLapses reports whether clones serve an old value after their shard was halted, once the planner's answers no longer reach them.
-func haltLapses(t *testing.T, seed uint64) (lapsed bool) {
+func haltLapses(t *testing.T, seed uint64) (halted, lapsed bool) {
 	const writes = 40
 	inFleet(t, seed, 6, 1, 2, func(w *world) {
 		w.setup.onDemand, w.setup.profile, w.promisesOnly = 0, scripted, true
@@ -51,7 +51,7 @@ func haltLapses(t *testing.T, seed uint64) (lapsed bool) {
 		s := afterReplacing(w, 0)
 		s.endTraffic()
 		s.meetStartingOriginals(writes)
-		var announced, halted bool
+		var announced bool
 		s.network.lose = func(message wire.Control) bool {
 			answer, isAnswer := message.(*wire.ReportAck)
 			announced = announced || (isAnswer && slices.Contains(answer.Halted, s.shards()[0]))
@@ -63,16 +63,24 @@ func haltLapses(t *testing.T, seed uint64) (lapsed bool) {
 			halted = halted || (announced && err != nil)
 		}
 	})
-	return lapsed
+	return halted, lapsed
 }
 
 // Twins share their ids, so the planner's word may go to the other process. By chance that is rare, so the story loses the word.
 // The originals still run, and their own messages still reach the clones.
 func TestTheHaltOfTwoHistoriesOutlastsThePlannersWord(t *testing.T) {
 	t.Parallel()
-	for seed := range seeds(6) {
-		if haltLapses(t, seed) {
+	halts := 0
+	for seed := uint64(0); seed < 24 && (seed < seeds(24) || halts == 0); seed++ {
+		halted, lapsed := haltLapses(t, seed)
+		if halted {
+			halts++
+		}
+		if lapsed {
 			t.Errorf("seed %d: the clones serve an old value again", seed)
 		}
+	}
+	if halts == 0 {
+		t.Error("no shard was halted")
 	}
 }

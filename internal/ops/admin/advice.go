@@ -21,7 +21,8 @@ func (s *Status) advise(heard []cluster.CellID) (advice []string) {
 	}
 	if s.Shards.Unavailable > 0 && slices.ContainsFunc(s.Machines, func(m wire.MachineStatus) bool { return !m.Silent && m.Copy() }) {
 		advice = append(advice, "The machines marked `copy` run on copied or moved disks, which elect no leader by themselves. "+
-			"Start the originals, or if those will never run again, restart these once with --trust-copy.")
+			"Start the originals, or if those will never run again, restart these once with --trust-copy. "+
+			"If that would cost them their disks, as a new pod does, run `spotkv recover` instead.")
 	}
 	if s.Stuck > 0 && len(s.Troubles) > 0 && !slices.ContainsFunc(s.Troubles, func(t wire.Trouble) bool { return t.Command != "" }) {
 		advice = append(advice, fmt.Sprintf("%d of %d shards cannot elect a leader. The worst shards say why.", s.Stuck, s.Shards.Total))

@@ -1,6 +1,6 @@
-# Two losses that no rule prevents
+# Two losses that stay open
 
-Both are listed as known issues. A model looked for a fix to each, and found these arguments instead.
+Both are listed as known issues. A model argued that neither can be fixed. A second model accepted that for the reverted machines, and refuted it for the bad block.
 
 ## Reverted machines confirm writes
 
@@ -26,7 +26,7 @@ Only something that the revert does not reach could tell the two apart:
 
 Once both sides have confirmed writes, no merge is right either. Two clients may each have been told that they took the last item in stock. Nothing is deleted until the operator empties one side.
 
-**Why the true shards halt too.** After the sides have met, a read from the true shard could miss a write that the fork has confirmed. So serving on gives a wrong answer, and the halt does not.
+**Why the true shards halt too.** After the sides have met, a read from the true shard could miss a write that the fork has confirmed. So serving that key gives a wrong answer. That proves the halt only for the keys which the fork has written, and not for the whole shard.
 A fork that has taken no write could be dropped safely. But release 0.9 dropped forks, and [deleted true shards](bugs/verdict-on-the-true-shard.md): an image from a release that lists no restart makes the true side look like the fork.
 That case was not attempted, and `TestOpenBugSoundShardsHaltBesideTheirFormerSelves` still shows the halt.
 
@@ -37,7 +37,7 @@ A voter is off for a while. The other four confirm writes, and store them in the
 The shard must confirm writes while one voter is off, by promise 4. That cell has only five machines, so every byte that tells of such a write is on the other four disks. The fault destroys it on each.
 Compare two pasts that differ only in the value which was written. After the fault every readable byte can be the same in both, but for checksums. So no repair can return the value.
 
-Keeping the log for the absent voter would give each disk a second copy, and would outlast this very fault. But it has no bound while the voter stays away, and the same fault in two places defeats it.
-Any number of copies has such a fault. Promise 1 names the number: one pool and one more machine. This fault takes five.
+**That is no proof that the loss cannot be prevented.** Keeping the log for the absent voter would outlast this very fault, though that log has no bound. So would one parity block for each table, at a small fixed cost. Neither was built.
+The fault is beyond promise 1, which covers one pool and one more machine.
 
-What can be done is done. Reads of those rows fail, and never return the fifth voter's older values. A cell with a spare machine replaces the absent voter, which makes a fifth copy.
+Reads of those rows fail, and never return the fifth voter's older values. A cell with a spare machine replaces the absent voter, which makes a fifth copy.
