@@ -37,7 +37,12 @@ A voter is off for a while. The other four confirm writes, and store them in the
 The shard must confirm writes while one voter is off, by promise 4. That cell has only five machines, so every byte that tells of such a write is on the other four disks. The fault destroys it on each.
 Compare two pasts that differ only in the value which was written. After the fault every readable byte can be the same in both, but for checksums. So no repair can return the value.
 
-**That is no proof that the loss cannot be prevented.** Keeping the log for the absent voter would outlast this very fault, though that log has no bound. So would one parity block for each table, at a small fixed cost. Neither was built.
-The fault is beyond promise 1, which covers one pool and one more machine.
+**That is no proof that the loss cannot be prevented.** The fault is beyond promise 1, which covers one pool and one more machine. But more redundancy would outlast it:
+
+| Attempt | Result |
+|---|---|
+| Keep the log for a silent member while that is cheaper than a snapshot | The test still loses the rows |
+| Keep it until the disk is cramped ([the patch](two-losses-that-stay-open.patch)) | The test's rows are mended. It was not kept. One silent machine then fills the spools of all its shards' disks, and a restart empties those, which brings the loss back. It also fails the story `install_behind_the_log` |
+| One parity block for each table | Not built. It has a small fixed cost, and outlasts restarts, so it is the one to try next. It needs a new form of table |
 
 Reads of those rows fail, and never return the fifth voter's older values. A cell with a spare machine replaces the absent voter, which makes a fifth copy.
