@@ -169,7 +169,7 @@ func (c *Client) run(ctx context.Context, b *batch, args command.Args, r txn.Req
 		return c.runAcrossTags(ctx, r, b.write)
 	}
 	tag := b.place.Hash()
-	reply, err := c.call(ctx, router.Call{Tag: tag, Write: b.write, Patience: router.Impatient, Body: command.Body(c.db.In(args))})
+	reply, err := c.call(ctx, router.Call{Tag: tag, Write: b.write, Patience: router.Impatient, Newcomer: true, Body: command.Body(c.db.In(args))})
 	if err != nil {
 		return resp.Value{}, typed(err)
 	} else if r.Strayed = command.Strayed(reply); r.Strayed {

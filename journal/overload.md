@@ -1,5 +1,7 @@
 # Overload: where the queue was, and who is refused
 
+**[A later entry](one-admission-control.md) replaces its verdict and its intake.**
+
 This changes the rule for refusing in [admission](admission.md), and adds a window for one node. The tests are model-made.
 
 ## The problem

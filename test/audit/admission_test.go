@@ -26,8 +26,7 @@ func (c *cluster) throttle(share string, ids []string) (undo func()) {
 }
 
 // overload has lone commands offer far more than a throttled cell answers, beside pipelines, while something happens.
-// No pipeline may be refused before leastWait.
-func (c *cluster) overload(leastWait time.Duration, meanwhile func()) {
+func (c *cluster) overload(meanwhile func()) {
 	many, few := c.newLists("many", 2048), c.newLists("few", 512)
 	undo := c.throttle(overloadedShare, c.ids("spot"))
 	lone, pipelines := c.startCrowd(c.addr, "lone commands", many, 8000, 1), c.startCrowd(c.addr, "pipelines", few, 16, 8)
@@ -35,7 +34,7 @@ func (c *cluster) overload(leastWait time.Duration, meanwhile func()) {
 	meanwhile()
 	await(c.t, "writes to be saved under overload", 30*time.Second, lone.gains(1000))
 	lone.end(c.t, loneWait)
-	pipelines.end(c.t, leastWait)
+	pipelines.end(c.t, pipelineWait)
 	if len(pipelines.refusals) > int(pipelines.saved.Load()) {
 		c.t.Error("pipelines were refused more than served")
 	}
@@ -49,15 +48,15 @@ func (c *cluster) overload(leastWait time.Duration, meanwhile func()) {
 func TestOverloadRefusesCleanly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--nodes", "6")
-	c.overload(pipelineWait, func() { time.Sleep(5 * time.Second) })
+	c.overload(func() { time.Sleep(5 * time.Second) })
 	c.judge(nil)
 }
 
-// The cell must elect and promote while the overload lasts. Meanwhile the backlog of pipelines may outlast a hold, and so be refused soon.
+// The cell must elect and promote while the overload lasts.
 func TestOverloadDuringASilentLoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.overload(loneWait, func() {
+	c.overload(func() {
 		c.reclaim("0s", "pool-1")
 		c.heal()
 	})

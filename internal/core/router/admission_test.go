@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
 // crowd is several routers and a model of two cells. All that a cell is sent passes through one
@@ -139,7 +140,7 @@ func (w *crowd) submit(r *Router, c Call, then func()) {
 func (w *crowd) openLoop(rate float64, shard func() cluster.ShardID) func(*Router) {
 	return func(r *Router) {
 		for due := rate / 1000 / float64(len(w.routers)); w.random.Float64() < due; due-- {
-			w.submit(r, Call{To: r.Map().Start(shard()), Write: w.random.IntN(2) == 0, Patience: Impatient}, func() {})
+			w.submit(r, Call{To: r.Map().Start(shard()), Write: w.random.IntN(2) == 0, Patience: Impatient, Newcomer: true}, func() {})
 		}
 	}
 }
@@ -181,7 +182,7 @@ func TestAnOverloadedCellServesItsCapacityAndRecovers(t *testing.T) {
 		w.run(time.Second, w.openLoop(0.6*crowdCapacity, w.inCell(0)))
 		overload := w.openLoop(times*crowdCapacity, w.inCell(0))
 		// At first it cannot be told from a burst, which is waited out.
-		const onset = 10 * burstWait
+		const onset = 10 * admission.BurstWait
 		if served, p99, _ := summarize(t, w.run(onset, overload), nil); float64(served) < 0.9*onset.Seconds()*crowdCapacity || p99 > time.Second {
 			t.Errorf("at the start of %v times the capacity: %d served with a p99 of %v", times, served, p99)
 		}
@@ -214,7 +215,7 @@ func TestAClosedLoopIsSlowedAndNotRefused(t *testing.T) {
 		}
 	})
 	served, _, refused := summarize(t, w.run(10*time.Second, nil), nil)
-	if queue := w.free[0] - w.now; served < 0.9*10*crowdCapacity || refused > 0 || queue > 5*targetQueueing {
+	if queue := w.free[0] - w.now; served < 0.9*10*crowdCapacity || refused > 0 || queue > 5*admission.TargetQueueing {
 		t.Errorf("%d served and %d refused, and the cell's queue takes %v", served, refused, queue)
 	}
 }
@@ -234,7 +235,7 @@ func TestAHotShardTakesNothingFromOthers(t *testing.T) {
 	others := w.openLoop(2000, func() cluster.ShardID { return cluster.ShardID(2 * (1 + w.random.IntN(10))) })
 	calls := w.run(3*time.Second, func(r *Router) {
 		if others(r); w.random.IntN(25) == 0 { // twice what its leader can take
-			w.submit(r, Call{Write: true, Patience: Impatient}, func() {})
+			w.submit(r, Call{Write: true, Patience: Impatient, Newcomer: true}, func() {})
 		}
 	})
 	if served, p99, refused := summarize(t, calls, func(s cluster.ShardID) bool { return s != 0 }); served == 0 || p99 > 10*ms || refused > 0 {
@@ -277,7 +278,7 @@ func TestAHiccupOfTheHostRefusesNothing(t *testing.T) {
 	load := w.openLoop(0.4*crowdCapacity, w.inCell(0))
 	w.run(8*time.Second, load)
 	w.path = 100 * ms
-	if _, p99, refused := summarize(t, w.run(2*time.Second, load), nil); p99 > burstWait || refused > 0 {
+	if _, p99, refused := summarize(t, w.run(2*time.Second, load), nil); p99 > admission.BurstWait || refused > 0 {
 		t.Errorf("a p99 of %v, and %d refused", p99, refused)
 	}
 }
@@ -301,7 +302,7 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 	load := w.openLoop(3*crowdCapacity, w.inCell(0))
 	w.run(2*time.Second, load)
 	start, took := w.now, time.Duration(0)
-	a := &w.routers[0].routes.cellOf(0).admission
+	a := &w.routers[0].routes.cellOf(0).places
 	queued := a.queued
 	w.submit(w.routers[0], Call{Write: true, Patience: Exempt}, func() { took = w.now - start })
 	if queued == 0 || a.queued > queued {
@@ -315,8 +316,7 @@ func TestAnExemptCallDoesNotQueue(t *testing.T) {
 func TestACallWithLittleTimeLeftMayStillWaitForTheWindow(t *testing.T) {
 	w := newWorld(t, 1)
 	w.call(true)
-	a := &w.router.routes.cellOf(0).admission
-	a.window, a.floor = 1, 1
+	w.router.routes.cellOf(0).places.window = windowOfOne
 	hasty := &ended{}
 	w.step(func() {
 		w.router.Submit(Call{Write: true, Body: []byte("first"), Done: func(Result) {}})
@@ -325,3 +325,6 @@ func TestACallWithLittleTimeLeftMayStillWaitForTheWindow(t *testing.T) {
 	w.run(time.Second)
 	hasty.want(t, nil, 0)
 }
+
+// windowOfOne has room for a single call.
+var windowOfOne = admission.NewWindow(0.5)

@@ -1,10 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
 // A cell's window follows most of its nodes, and does nothing for one that is behind by itself: the leader of a hot key, one with cold
@@ -12,8 +14,8 @@ import (
 // a node's queues are long, it has a window of its own: as many calls as it has lately answered in backlogSpan. See journal/overload.md.
 
 const (
-	// A node is behind while its queues take over behindAfter. That leaves the cell's window to act first.
-	behindAfter = 2 * targetQueueing
+	// A node is behind while its delay is over behindTargets times the target of its cell's window. That leaves the cell's window to act first.
+	behindTargets = 2
 	// A delay that is shorter than backlogSpan, and that no window mends, closes none.
 	backlogSpan = 200 * time.Millisecond
 	// Answers come in bursts, one for each round trip, so their rate is taken over a longer time.
@@ -27,9 +29,13 @@ type backlog struct {
 	// window bounds the calls that await the node, unless it is zero.
 	window   float64
 	adjusted time.Duration
+	// rate is the calls a second that can be expected to pass it.
+	rate float64
 	// answered counts the node's answers of about the last backlogMemory, as of heard.
 	answered float64
 	heard    time.Duration
+	// lateSince is when the first of its latest run of late answers came, or zero.
+	lateSince time.Duration
 	// silence is how long it may be quiet just because it is behind: twice its latest queueing.
 	silence time.Duration
 	lines
@@ -37,7 +43,7 @@ type backlog struct {
 
 // noteAnswers counts those of a frame that are not to polls.
 func (b *backlog) noteAnswers(f *wire.Frame, now time.Duration) {
-	b.answered = fade(b.answered, now-b.heard, backlogMemory)
+	b.answered = admission.Fade(b.answered, now-b.heard, backlogMemory)
 	b.heard = now
 	for i := range f.Replies {
 		if f.Replies[i].Attempt != 0 && f.Replies[i].Status != wire.Busy {
@@ -50,9 +56,16 @@ func (b *backlog) noteAnswers(f *wire.Frame, now time.Duration) {
 func (l *load) noteQueueing(p *peer, nodes int, queueing, now time.Duration) {
 	b := &p.backlog
 	b.silence = 0
-	switch {
-	case queueing > behindAfter:
+	late := queueing > behindTargets*l.places.window.Target()
+	if late {
 		b.silence = min(2*queueing, mostSuspicionTimeout)
+		b.lateSince = cmp.Or(b.lateSince, now)
+	} else {
+		b.lateSince = 0
+	}
+	switch {
+	case late && b.window == 0 && now-b.lateSince < ownStall: // one burst of late answers shows only that it has stood still
+	case late:
 		if !slices.Contains(l.behind, p) {
 			l.behind = append(l.behind, p)
 		}
@@ -60,16 +73,17 @@ func (l *load) noteQueueing(p *peer, nodes int, queueing, now time.Duration) {
 		span := backlogSpan.Seconds() * min(float64(backlogSpan)/float64(queueing), 1)
 		// The cell's floor is for delays that no window mends. A node may lead twice its share of the shards.
 		share := min(2/float64(nodes), 1)
-		b.window = max(b.answered/backlogMemory.Seconds()*span, share*l.admission.floor, leastWindow)
-		b.adjusted, b.atNode, b.widening = now, true, false
+		b.window = max(b.answered/backlogMemory.Seconds()*span, share*l.places.window.Floor(), admission.LeastCalls)
+		b.adjusted, b.final = now, true
 		// A node that has just stood still has answered nothing.
-		b.usualRate = max(b.answered/backlogMemory.Seconds(), share*l.admission.usualRate)
+		b.rate = max(b.answered/backlogMemory.Seconds(), share*l.places.window.Rate())
 	case b.window == 0 || now-b.adjusted < longestRound:
 	case b.queued == 0:
 		b.window = 0
 	default:
 		b.window *= backlogGrowth
-		b.adjusted, b.widening = now, true
+		b.rate *= backlogGrowth
+		b.adjusted = now
 	}
 }
 
@@ -93,21 +107,16 @@ func (r *Router) linesAtLeader(c *call) *lines {
 	return &leader.backlog.lines
 }
 
-// outOfTime reports whether a write that was just refused has less time left than the refusal took. Another attempt would end as ErrUnknown.
-func (c *call) outOfTime(now time.Duration) bool {
-	return c.Write && !c.mayApply() && c.expires-now < now-c.sent
-}
-
 // serveBacklogs is admitWaiting for a cell's nodes.
 func (r *Router) serveBacklogs(cell *cell) {
 	for _, p := range cell.behind {
-		r.refuseHopeless(&p.backlog.lines)
+		r.refuseHopeless(&p.backlog.lines, p.backlog.rate)
 		for p.backlog.queued > 0 && p.hasRoom() {
 			r.serve(&p.backlog.lines)
 		}
 	}
 	cell.behind = slices.DeleteFunc(cell.behind, func(p *peer) bool {
-		if p.backlog.queued == 0 && r.now.Mono-p.backlog.adjusted >= overloadMemory { // it has not been heard since
+		if p.backlog.queued == 0 && r.now.Mono-p.backlog.adjusted >= admission.OverloadMemory { // it has not been heard since
 			p.backlog.window, p.backlog.silence = 0, 0
 		}
 		return p.backlog.window == 0 && p.backlog.queued == 0

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
 func TestANodeThatIsBehindIsSentOnlyWhatItCanAnswer(t *testing.T) {
@@ -17,7 +18,7 @@ func TestANodeThatIsBehindIsSentOnlyWhatItCanAnswer(t *testing.T) {
 		load := func(r *Router) {
 			others(r)
 			for due := 3 / float64(gateways); w.random.Float64() < due; due-- { // three times what node 1 can take
-				w.submit(r, Call{Write: true, Patience: Impatient}, func() {})
+				w.submit(r, Call{Write: true, Patience: Impatient, Newcomer: true}, func() {})
 			}
 		}
 		w.run(4*time.Second, load)
@@ -29,7 +30,7 @@ func TestANodeThatIsBehindIsSentOnlyWhatItCanAnswer(t *testing.T) {
 		if _, p99, refused := summarize(t, calls, func(s cluster.ShardID) bool { return s != 0 }); p99 > 10*ms || refused > 0 {
 			t.Errorf("with %d gateways the other shards had a p99 of %v, and refused %d", gateways, p99, refused)
 		}
-		w.run(2*overloadMemory, others)
+		w.run(2*admission.OverloadMemory, others)
 		if behind := len(w.routers[0].routes.cellOf(0).behind); behind > 0 {
 			t.Errorf("%d nodes still have windows", behind)
 		}

@@ -78,11 +78,16 @@ func (r *Router) pass(first *call, passed *lines) (calls int) {
 		c.queued.leave(c)
 		switch {
 		case c.Batch.is(refused):
-			r.refuse(c)
+			r.refuse(c, ErrOverloaded)
+		case passed != nil && !c.Batch.is(admitted) && r.now.Mono >= r.refusalTime(c): // behind a call that may wait longer
+			r.refuse(c, ErrNoTurn)
 		case longest == nil || c.Batch.is(admitted):
+			if passed == nil {
+				c.window.noteDirect(c, r.now.Mono)
+			}
 			r.place(c)
 		default:
-			longest.lineUp(c)
+			longest.lineUp(c, r.now.Mono)
 			r.waits.Add(1)
 		}
 		c = next

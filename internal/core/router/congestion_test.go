@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
 func TestACellIsCongestedByOneZoneAndNotByOneNode(t *testing.T) {
@@ -15,7 +16,7 @@ func TestACellIsCongestedByOneZoneAndNotByOneNode(t *testing.T) {
 		for i := range nodes {
 			s := sample{node: cluster.NodeID(i + 1), at: now, trip: ms}
 			if i < late {
-				s.trip, s.queueing = ms+2*targetQueueing, 2*targetQueueing
+				s.trip, s.queueing = ms+2*admission.TargetQueueing, 2*admission.TargetQueueing
 			}
 			d.samples[i] = s
 		}
@@ -26,17 +27,17 @@ func TestACellIsCongestedByOneZoneAndNotByOneNode(t *testing.T) {
 }
 
 func TestAnOvertakenCallKeepsItsPlaceWhileTheCellIsCongested(t *testing.T) {
-	for queueing, wantSent := range map[time.Duration]bool{0: true, 2 * targetQueueing: false} {
+	for queueing, wantSent := range map[time.Duration]bool{0: true, 2 * admission.TargetQueueing: false} {
 		w := newWorld(t, 2)
 		cell := w.router.routes.cellOf(0)
-		cell.admission.window = 1
+		cell.places.window = windowOfOne
 		w.delay = time.Hour
 		w.submit(0, true)
 		w.submit(1, true)
 		w.run(ms)
 		cell.delays.asked, cell.delays.weighed, cell.delays.queueing = w.now, w.now, queueing // as a later question's answer leaves them
 		w.run(2 * leastPlace)
-		if sent := cell.admission.queued == 0; sent != wantSent {
+		if sent := cell.places.queued == 0; sent != wantSent {
 			t.Errorf("with queues of %v, that the waiting call was sent is %t", queueing, sent)
 		}
 	}
@@ -46,7 +47,7 @@ func TestNoHedgePassesCallsThatWait(t *testing.T) {
 	for waiting, wantHedged := range []uint64{1, 0} {
 		w := pollWorld(t)
 		w.poll()
-		w.router.routes.cellOf(0).admission.window = 1
+		w.router.routes.cellOf(0).places.window = windowOfOne
 		w.dead[3], w.delay = true, time.Hour
 		w.inFlight = nil
 		for range 1 + waiting {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/stat"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
 // A router's one measure of a cell is the round trips to its nodes, less the time that they worked
@@ -17,7 +18,7 @@ const (
 	sampledNodes = 15
 	sampleLife   = time.Second
 	// A round ends after half as many answers as nodes have answered within sampleLife, or after longestRound.
-	longestRound = 100 * time.Millisecond
+	longestRound = admission.LongestRound
 
 	// A path may really have lengthened, so the least trip to a node rises by one part in
 	// pathDrift of the time that passes, up to longestDrift.
@@ -38,6 +39,8 @@ type delays struct {
 	// trip is the median round trip, and queueing the upper quartile of what trips took beyond their node's least.
 	// A full link to one zone delays only a third of them.
 	trip, queueing time.Duration
+	// round is the same for the window. It leaves out the trips that were silenced, unless all were.
+	round admission.Round
 	// The medians date from weighed, and wait for so many more samples.
 	weighed time.Duration
 	awaited int
@@ -50,6 +53,8 @@ type delays struct {
 type sample struct {
 	node               cluster.NodeID
 	at, trip, queueing time.Duration
+	// silenced means that it was spent mostly in a silence of all nodes: see stalls.go.
+	silenced bool
 }
 
 // stretch is a suspicion timeout that will have shrunk to nothing at a time.
@@ -106,14 +111,24 @@ func (d *delays) observe(s sample) bool {
 func (d *delays) weigh(now time.Duration) {
 	trips, queueing := make([]time.Duration, 0, sampledNodes), make([]time.Duration, 0, sampledNodes)
 	answering := 0
+	heard := make([]time.Duration, 0, sampledNodes)
 	for _, s := range d.samples {
 		if s.node != 0 && now-s.at < sampleLife {
 			answering++
 		}
 		if s.at > max(d.weighed, now-longestRound) {
 			trips, queueing = append(trips, s.trip), append(queueing, s.queueing)
+			if !s.silenced {
+				heard = append(heard, s.queueing)
+			}
 		}
 	}
+	silenced := 2*len(heard) <= len(queueing)
+	if len(heard) == 0 {
+		heard = append(heard, queueing...)
+	}
+	slices.Sort(heard)
+	d.round = admission.Round{Delay: heard[(len(heard)-1)*3/4], Silenced: silenced}
 	slices.Sort(trips)
 	slices.Sort(queueing)
 	middle, upper := (len(trips)-1)/2, (len(trips)-1)*3/4
@@ -156,4 +171,4 @@ func (d *delays) secondTryAfter(p *stat.Patience) time.Duration {
 }
 
 // congested reports whether the cell has more work than it can do promptly.
-func (d *delays) congested() bool { return d.queueing > targetQueueing }
+func (d *delays) congested() bool { return d.queueing > admission.TargetQueueing }

@@ -16,6 +16,9 @@ type fleet struct {
 	rand   *rand.Rand
 	now    cluster.Now
 	stalls stalls
+	// silences are the times in which no node was heard, though several owed an answer. heard is when the last frame came.
+	silences stalls
+	heard    time.Duration
 	// connectsAhead is from the Options.
 	connectsAhead bool
 

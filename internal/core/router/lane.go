@@ -46,6 +46,9 @@ func (r *Router) hold(c *call, why obstacle) {
 		r.fail(c, why.describe(c.Shard))
 		return
 	}
+	if why != busy { // it no longer fills a link
+		c.window.leaveBulk(c)
+	}
 	if why != busy && why != parked {
 		r.routes.hurryMap(c.Shard)
 	}

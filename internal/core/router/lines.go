@@ -1,19 +1,23 @@
 package router
 
-import "time"
+import (
+	"time"
 
-// Calls that find their cell's window full wait in a line, first come first served. Each call gets a verdict after
-// overloadWait: it is refused then, unsent, or it waits on for a turn that it can expect. While some must be
-// refused anyway, the newest go first, so that those which are served are served promptly. See journal/overload.md.
+	"github.com/spotkv/spotkv/internal/core/router/admission"
+)
+
+// Calls that find their cell's window full wait in a line, first come first served. Each call gets a verdict after overloadWait: it is refused
+// then, unsent, or it waits on for its turn. The line's admission.Queue says whether it is overloaded. While some calls must be
+// refused anyway, the newest go first, so that those which are served are served promptly.
 
 // Patience says how long a call may wait for a place in its cell's window.
 type Patience uint8
 
 const (
 	// Patient is for a caller that sends less when it is answered later, such as a pipeline.
-	// The call may wait for three quarters of its hold.
+	// The call may wait for three quarters of its hold, or less if writes are slow: see margin.go.
 	Patient Patience = iota
-	// Impatient is for a lone command, more of which will come however long it waits. It may wait for burstWait.
+	// Impatient is for a lone command, more of which will come however long it waits. It may wait for admission.BurstWait.
 	Impatient
 	// Overdue is for a further try at a command whose failure was withheld from its client. It is late
 	// already, so it yields to calls that can still be in time. It may wait as long as a Patient call.
@@ -23,18 +27,17 @@ const (
 )
 
 const (
-	burstWait    = 800 * time.Millisecond
 	overloadWait = 150 * time.Millisecond
-	// A line that has refused a call lets none wait beyond overloadWait, until it has refused none for overloadMemory.
-	overloadMemory = 2 * time.Second
 	// A place that goes to an Overdue call counts as overdueCost places, when the lines take turns.
 	overdueCost = 7
-	// A wait is also too long if callers give up one call in the lines for every servedPerAbandoned that are served.
-	servedPerAbandoned = 16
 )
 
-// ErrOverloaded ends a call that could not wait for a window.
-var ErrOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
+var (
+	// ErrOverloaded ends a call that could not wait for a window.
+	ErrOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
+	// ErrNoTurn ends a call that has waited for as long as it may, though its line was refusing no other. It matches ErrOverloaded too.
+	ErrNoTurn = refusal(OnLoad, ErrOverloaded.Reason)
+)
 
 // lines are the calls that wait for one window.
 type lines struct {
@@ -42,17 +45,8 @@ type lines struct {
 	queued     int
 	// turn is that of the line which was last served.
 	turn uint64
-	// served counts the calls that have had their turn.
-	served uint64
-	// These count the calls of about the last overloadMemory, as of counted.
-	servedLately, abandonedLately float64
-	counted                       time.Duration
-
-	// atNode means that they wait for one node, and not for a cell.
-	atNode bool
-	// Their window has these set. Widening means that it is doubling, and usualRate is the calls a second that it passes when all is well.
-	widening  bool
-	usualRate float64
+	// final means that a call which has passed them waits for no other window.
+	final bool
 }
 
 // line has the calls of one patience.
@@ -60,8 +54,10 @@ type line struct {
 	// Kept are past their verdict, and so ahead of those that are fresh.
 	kept, fresh waiters
 	// turn grows with the places that it has had. The line with the lowest is served next.
-	turn            uint64
-	overloadedUntil time.Duration
+	turn   uint64
+	demand admission.Queue
+	// sheds means that only calls which can be served promptly may wait.
+	sheds bool
 }
 
 // waiters is a queue of calls that have no place yet.
@@ -74,9 +70,8 @@ type waiters struct {
 // wait is a call's time in a line.
 type wait struct {
 	queued *waiters
-	// joined is the router's waitClock when the wait began, and servedBefore its lines' count.
-	joined       time.Duration
-	servedBefore uint64
+	// joined is the router's waitClock when the wait began.
+	joined time.Duration
 	// held is how long it had waited when it last had a turn.
 	held time.Duration
 }
@@ -107,15 +102,18 @@ func (w *waiters) leave(c *call) {
 func (w *waiters) abandon(c *call) {
 	w.leave(c)
 	if w.of != nil {
-		w.of.abandonedLately++
+		w.of.byPatience[c.Patience].demand.Abandon()
 	}
 }
 
-func (ls *lines) lineUp(c *call) {
+func (ls *lines) lineUp(c *call, now time.Duration) {
 	l := &ls.byPatience[c.Patience]
 	l.kept.of, l.fresh.of = ls, ls
 	l.turn = max(l.turn, ls.turn) // an empty line saves no turns
-	c.servedBefore = ls.served
+	l.demand.Advance(now, l.len())
+	if c.Newcomer {
+		l.demand.Arrive(1)
+	}
 	if c.held >= overloadWait { // it was kept in its cell's lines
 		l.kept.join(c, c.joined)
 	} else {
@@ -123,13 +121,19 @@ func (ls *lines) lineUp(c *call) {
 	}
 }
 
-// recentRate returns the calls a second that have lately had their turn.
-func (ls *lines) recentRate() float64 { return ls.servedLately / overloadMemory.Seconds() }
+// noteDirect counts a call that did not have to wait as served.
+func (ls *lines) noteDirect(c *call, now time.Duration) {
+	l := &ls.byPatience[c.Patience]
+	l.demand.Advance(now, l.len())
+	l.demand.Serve(1)
+}
 
 // overloaded reports whether calls have lately been refused.
 func (ls *lines) overloaded(now time.Duration) bool {
-	return now < max(ls.byPatience[Patient].overloadedUntil, ls.byPatience[Impatient].overloadedUntil)
+	return ls.byPatience[Patient].demand.Refusing(now) || ls.byPatience[Impatient].demand.Refusing(now)
 }
+
+func (l *line) len() int { return l.kept.len + l.fresh.len }
 
 func (l *line) head() *call {
 	if l.kept.first != nil {
@@ -148,7 +152,7 @@ func (r *Router) serve(ls *lines) {
 		}
 	}
 	c := l.head()
-	if r.now.Mono < l.overloadedUntil && c.queued == &l.fresh && float64(l.fresh.len) > ls.recentRate()*overloadWait.Seconds()/2 {
+	if l.sheds && c.queued == &l.fresh && float64(l.fresh.len) > l.demand.Rate()*overloadWait.Seconds()/2 {
 		c = l.fresh.last.firstInBatch()
 	}
 	cost := uint64(1)
@@ -158,66 +162,83 @@ func (r *Router) serve(ls *lines) {
 	calls := uint64(r.pass(c, ls))
 	ls.turn = l.turn
 	l.turn += cost * calls
-	ls.served += calls
-	ls.servedLately += float64(calls)
+	l.demand.Serve(int(calls))
 }
 
-// refuseHopeless gives the verdicts that are due, and refuses the calls that were kept in vain.
-func (r *Router) refuseHopeless(ls *lines) {
+// refuseHopeless gives the verdicts that are due, and refuses the calls that were kept in vain. Rate is what the lines' window passes in a second.
+// It reports whether it has refused any for an overload.
+func (r *Router) refuseHopeless(ls *lines, rate float64) (overloaded bool) {
 	if ls.queued == 0 {
-		return
+		return false
 	}
-	passed := r.now.Mono - ls.counted
-	ls.servedLately = fade(ls.servedLately, passed, overloadMemory)
-	ls.abandonedLately = fade(ls.abandonedLately, passed, overloadMemory)
-	ls.counted = r.now.Mono
 	for i := range ls.byPatience {
 		l := &ls.byPatience[i]
+		l.demand.Advance(r.now.Mono, l.len())
+		l.sheds = l.isOverloaded(Patience(i), rate, r.now.Mono)
 		for c := l.fresh.first; c != nil && r.now.Mono >= r.verdictTime(c); c = l.fresh.first {
 			l.fresh.leave(c)
-			if c.Batch.is(kept) || (c.Batch.undecided() && r.mayWait(ls, l, c)) {
+			if c.Batch.is(kept) || (c.Batch.undecided() && r.mayWait(l, c, rate)) {
 				c.Batch.become(kept)
 				l.kept.join(c, c.joined)
 			} else {
-				r.endWait(l, c)
+				l.demand.Refuse(r.now.Mono)
+				overloaded = true
+				r.endWait(c, ErrOverloaded)
 			}
 		}
 		for c := l.kept.first; c != nil && (c.Batch.is(refused) || r.now.Mono >= r.refusalTime(c)); c = l.kept.first {
 			l.kept.leave(c)
-			r.endWait(l, c)
+			if c.Patience == Impatient || l.demand.Streams() {
+				l.demand.Refuse(r.now.Mono)
+				overloaded = true
+			}
+			r.endWait(c, ErrNoTurn)
 		}
 	}
+	return overloaded
 }
 
-// mayWait reports whether a call can expect its turn in time, behind the calls that are kept already.
-// A hiccup and a burst must pass for no overload, so it goes by the best of three rates.
-func (r *Router) mayWait(ls *lines, l *line, c *call) bool {
+// isOverloaded reports whether only calls that can be served promptly may wait in a line.
+func (l *line) isOverloaded(p Patience, rate float64, now time.Duration) bool {
 	switch {
-	case c.Patience == Overdue:
-		return true
-	case r.now.Mono < l.overloadedUntil, ls.abandonedLately*servedPerAbandoned > max(ls.servedLately, ls.usualRate):
+	case p == Overdue:
 		return false
-	case ls.widening:
+	case l.demand.Sheds(now):
+		return true
+	case l.demand.Abandoned(rate): // a transaction gives calls up too, but a client that times out comes back as a newcomer
+		return p == Impatient || l.demand.HadNewcomers(now)
+	}
+	// Lone commands that do not all fit their short wait are an overload, even if their callers wait for each reply.
+	return p == Impatient && l.demand.Refusing(now) && float64(l.len()) > max(rate, l.demand.Rate())*admission.BurstWait.Seconds()
+}
+
+// mayWait reports whether a call is kept at its verdict. Callers that wait for their replies are, since their line grows no longer.
+// Otherwise the call must be able to expect its turn in time, behind those that are kept already.
+func (r *Router) mayWait(l *line, c *call, rate float64) bool {
+	switch {
+	case l.sheds:
+		return false
+	case c.Patience != Impatient && !l.demand.Grows():
 		return true
 	}
-	present := float64(ls.served-c.servedBefore) / overloadWait.Seconds()
-	return float64(l.kept.len) <= max(present, ls.recentRate(), ls.usualRate)*(r.refusalTime(c)-r.now.Mono).Seconds()
+	return float64(l.kept.len) <= max(rate, l.demand.Rate())*min(r.refusalTime(c)-r.now.Mono, admission.BurstWait-overloadWait).Seconds()
 }
 
 // endWait refuses a call that has left its line, unless its batch has been admitted meanwhile.
-func (r *Router) endWait(l *line, c *call) {
+func (r *Router) endWait(c *call, err *Error) {
 	if c.Batch.is(admitted) {
 		r.place(c)
-		return
+	} else {
+		r.refuse(c, err)
 	}
-	l.overloadedUntil = r.now.Mono + overloadMemory
-	r.refuse(c)
 }
 
-func (r *Router) refuse(c *call) {
-	c.Batch.become(refused)
+func (r *Router) refuse(c *call, err *Error) {
+	if !c.Batch.is(admitted) {
+		c.Batch.become(refused)
+	}
 	r.counts.Refused++
-	r.finish(c, Result{Err: ErrOverloaded})
+	r.finish(c, Result{Err: err})
 }
 
 // nextVerdict returns when refuseHopeless next has anything to do.
@@ -243,9 +264,9 @@ func (r *Router) verdictTime(c *call) time.Duration {
 // of its hold left could too easily end as ErrUnknown. One that began with little time may wait for half of it.
 func (r *Router) refusalTime(c *call) time.Duration {
 	since := c.joined + r.fleet.stalls.total
-	at := c.expires - min(r.holdOf(c.Write)/4, max(c.expires-since, 0)/2)
+	at := c.expires - max(r.margin(c), min(r.holdOf(c.Write)/4, max(c.expires-since, 0)/2))
 	if c.Patience == Impatient {
-		return min(at, since+burstWait)
+		return min(at, since+admission.BurstWait)
 	}
 	return at
 }

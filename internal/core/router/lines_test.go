@@ -22,7 +22,7 @@ func TestRefusalsArePromptFromTheStartOfAnOverload(t *testing.T) {
 		w.run(4*time.Second, w.openLoop(0.5*crowdCapacity, w.inCell(0)))
 		calls := w.run(6*time.Second, func(r *Router) {
 			for range 5 * crowdCapacity / 1000 / len(w.routers) {
-				w.submit(r, Call{To: r.Map().Start(w.inCell(0)()), Write: w.random.IntN(2) == 0, Patience: patience}, func() {})
+				w.submit(r, Call{To: r.Map().Start(w.inCell(0)()), Write: w.random.IntN(2) == 0, Patience: patience, Newcomer: true}, func() {})
 			}
 		})
 		late := 0
@@ -73,7 +73,7 @@ func TestABatchWaitsWholeAndOnlyOnce(t *testing.T) {
 	round = func(r *Router, b *Batch, first bool) {
 		left, failed, began := 3, 0, w.now
 		for _, cell := range []int{1, 0, 0} {
-			r.Submit(Call{To: r.Map().Start(w.inCell(cell)()), Write: true, Batch: b, Body: []byte("body"), Done: func(result Result) {
+			r.Submit(Call{To: r.Map().Start(w.inCell(cell)()), Write: true, Newcomer: true, Batch: b, Body: []byte("body"), Done: func(result Result) {
 				if errors.Is(result.Err, ErrOverloaded) {
 					failed++
 				}

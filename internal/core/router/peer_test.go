@@ -13,7 +13,7 @@ func TestUnderOverloadALatePingGetsLongerThanTheLongestRoundTrip(t *testing.T) {
 	p, d := fl.byID[1], &fl.cells[0].delays
 	d.noteTail(3, longest, w.now)
 	d.noteTail(4, longest, w.now)
-	fl.cells[0].admission.byPatience[Impatient].overloadedUntil = w.now + overloadMemory
+	fl.cells[0].places.byPatience[Impatient].demand.Refuse(w.now)
 	fl.advance(w.clock(), w.now)
 	p.owes, p.quietFrom, d.asked = true, fl.attention-3*longest, w.now
 	for waited, dead := range map[time.Duration]bool{longest * 5 / 4: false, longest * 3 / 2: true} {

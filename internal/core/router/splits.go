@@ -103,7 +103,8 @@ func (r *Router) followSplit(c *call, reply *wire.Reply) bool {
 	case to == nil:
 		r.finish(c, Result{Err: ErrRegroup})
 	default:
-		c.window.leave(c)
+		c.window.leave(c, r.now.Mono)
+		c.window.leaveBulk(c)
 		if delete(r.calls, c.seq); c.Write {
 			if c.shard.writes.remove(writeLink, c); c.shard.fence != nil {
 				r.reviewSoon(c.Shard)

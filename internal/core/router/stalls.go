@@ -8,6 +8,13 @@ import "time"
 // A step that comes ownStall late shows that the router's process was not running.
 const ownStall = 30 * time.Millisecond
 
+// Its host may also hold up its packets. Then all nodes fall silent together, whereas a queue goes on giving answers. So if
+// severalNodes owe an answer, a round trip that their silence explains moves no window. One of over longestSilence always does.
+const (
+	severalNodes   = 3
+	longestSilence = time.Second
+)
+
 // stalls is the length of all that the router has had, and of the last, which ended when it resumed.
 type stalls struct{ total, last, resumed time.Duration }
 

@@ -12,7 +12,7 @@ func TestAStarvedGatewayRefusesNothingAndAccusesNobody(t *testing.T) {
 	r := w.routers[0]
 	w.run(2*time.Second, w.openLoop(100, w.inCell(0)))
 	for range 200 {
-		w.submit(r, Call{To: r.Map().Start(w.inCell(0)()), Patience: Impatient}, func() {})
+		w.submit(r, Call{To: r.Map().Start(w.inCell(0)()), Patience: Impatient, Newcomer: true}, func() {})
 	}
 	for range 5 {
 		w.run(2*ms, nil)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
 const (
@@ -85,8 +86,7 @@ func newWorld(t testing.TB, shards uint32) *world {
 		t.Fatal("the router did not find the cluster")
 	}
 	// Any number of calls may be in flight here. admission_test.go has a world for the window.
-	a := &w.router.fleet.cells[0].admission
-	a.window, a.floor = MaxCalls, MaxCalls
+	w.router.fleet.cells[0].places.window = admission.NewWindow(MaxCalls)
 	return w
 }
 

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,8 +26,8 @@ func (j jammed) Submit(calls ...router.Call) {
 
 func TestAGrowingCrowdOfPipelinesIsTurnedAwayAndThenServedAgain(t *testing.T) {
 	cluster := jammed{commandtest.NewCluster(16), make(chan struct{})}
-	var waits atomic.Uint64
-	addr, _ := start(t, cluster, Options{Hold: patient, Waits: func() uint64 { return waits.Add(1) }})
+	const pairs = 32
+	addr, _ := start(t, cluster, Options{Hold: patient})
 	var waiting []*peer
 	var refused *peer
 	for refused == nil {
@@ -36,7 +36,7 @@ func TestAGrowingCrowdOfPipelinesIsTurnedAwayAndThenServedAgain(t *testing.T) {
 			t.Fatal("none was refused")
 		}
 		p := dial(t, addr)
-		p.send("get a", "get b")
+		p.send(slices.Repeat([]string{"get a", "get b"}, pairs)...)
 		_ = p.SetReadDeadline(time.Now().Add(time.Millisecond))
 		first := make([]byte, 1)
 		if n, _ := p.Read(first); n > 0 {
@@ -45,14 +45,17 @@ func TestAGrowingCrowdOfPipelinesIsTurnedAwayAndThenServedAgain(t *testing.T) {
 		_ = p.SetReadDeadline(time.Now().Add(patient))
 		waiting = append(waiting, p)
 	}
-	refused.expect("-NOTAPPLIED the cluster is overloaded", "-NOTAPPLIED the cluster is overloaded")
+	refused.expect(slices.Repeat([]string{"-NOTAPPLIED the cluster is overloaded"}, 2*pairs)...)
 	close(cluster.opened)
 	if waiting[0].read().Err() != nil {
 		t.Error("the first was not served")
 	}
 	eventually(t, "the refused connection is served", func() bool {
-		refused.send("set a 1", "set b 1")
-		a, b := refused.read(), refused.read()
-		return a.Err() == nil && b.Err() == nil
+		refused.send(slices.Repeat([]string{"set a 1", "set b 1"}, pairs)...)
+		served := true
+		for range 2 * pairs {
+			served = refused.read().Err() == nil && served
+		}
+		return served
 	})
 }

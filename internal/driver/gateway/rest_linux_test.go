@@ -34,7 +34,7 @@ func openUnserved(t *testing.T, backend Backend) (*client, *peer) {
 	t.Cleanup(ports[0].close)
 	o := Options{MaxClients: 1, Log: slog.New(slog.DiscardHandler)}
 	s := &server{Options: o, started: backend.Started(), ports: ports, clients: map[int64]*client{}}
-	s.shared = conn.New(s, conn.Options{Backend: backend, Users: o.users().Directory, Hold: patient, WriteHold: patient, Memory: budget.ForGateway(DefaultMemory), Waits: func() uint64 { return 0 }})
+	s.shared = conn.New(s, conn.Options{Backend: backend, Users: o.users().Directory, Hold: patient, WriteHold: patient, Memory: budget.ForGateway(DefaultMemory)})
 	s.registerMetrics()
 	s.crew.serve = func([]*client) {}
 	t.Cleanup(s.crew.dismiss)

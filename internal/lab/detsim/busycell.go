@@ -192,7 +192,7 @@ func (c *busyCell) newCall(g *busyGateway, key int, write bool) router.Call {
 	if write {
 		verb, least, counter.most = "INCR", least+1, counter.most+1
 	}
-	return router.Call{Write: write, Tag: tag, Patience: router.Impatient, Body: command.Body([]string{verb, name}), Done: func(r router.Result) {
+	return router.Call{Write: write, Tag: tag, Patience: router.Impatient, Newcomer: true, Body: command.Body([]string{verb, name}), Done: func(r router.Result) {
 		g.pending, c.unanswered = g.pending-1, c.unanswered-1
 		c.measure(g, c.owners.ShardOf(tag), due, write, r.Err)
 		switch {

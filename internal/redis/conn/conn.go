@@ -109,6 +109,7 @@ func (s *Shared) Open(id int64, host Host) *Conn {
 
 // Close is for when the socket has been closed, after State.Done.
 func (c *Conn) Close() {
+	c.pipe.leaveLine()
 	if c.pipe.shared.open.Add(-1); !c.pipe.lean {
 		c.pipe.shared.roomy.Add(1)
 	}

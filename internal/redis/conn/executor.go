@@ -34,6 +34,9 @@ type batch struct {
 	// oneTag means that its commands share a tag, so that it is one call. Write and patient mean that one of its commands is.
 	oneTag, write, patient bool
 	began                  time.Duration
+	patience               router.Patience
+	// inIntake means that its commands count there as running.
+	inIntake bool
 	// place is its index in pipeline.running.
 	place int
 
@@ -141,7 +144,7 @@ func (p *pipeline) pick(first *op) []*op {
 	} else {
 		ops = withinBytes(ops, batchBytes)
 	}
-	if len(ops) > onTag && !p.mayBeWhole(first) {
+	if len(ops) > onTag && (!p.mayBeWhole(first) || p.awaitsTurn(ops)) {
 		return nil
 	}
 	return ops
@@ -223,7 +226,8 @@ func (p *pipeline) start(ops []*op) {
 	if p.turnsAway(b) {
 		return
 	}
-	shared := txn.Request{Deadline: deadline, Patience: p.patienceOf(first), Roams: p.sight.roamsUnfenced}
+	b.patience = p.patienceOf(first)
+	shared := txn.Request{Deadline: deadline, Patience: b.patience, Newcomer: p.isNewcomer(first), Roams: p.sight.roamsUnfenced}
 	shared.SmallReply = !p.mayBeWhole(first) || (!first.large && !p.shared.finishes(lightBytes))
 	if p.fence != nil {
 		shared.Roams = p.sight.roaming(p.fence)
@@ -263,7 +267,7 @@ func (p *pipeline) patienceOf(first *op) router.Patience {
 	switch {
 	case p.waits(first):
 		return router.Overdue
-	case first.lone && p.ops.Len() == 1:
+	case first.lone && p.ops.Len() == 1 && !first.waitedAgain:
 		return router.Impatient
 	}
 	return router.Patient
@@ -305,6 +309,7 @@ func (p *pipeline) recycle(b *batch) {
 	}
 	b.ops = b.ops[:0]
 	b.write, b.patient = false, false
+	b.patience = router.Patient
 	if cap(b.ops) <= leanOps || len(p.spareBatches) == 0 {
 		keep(&p.spareBatches, b)
 	}

@@ -1,105 +1,204 @@
 package conn
 
 import (
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 	"github.com/spotkv/spotkv/internal/redis/txn"
 )
 
-// A pipeline across tags costs its gateway much before any call of it reaches a window, and waits for its keys where no
-// window sees it. Thousands of them would keep the gateway busy with refusals that come seconds late. So once they
-// come faster than they are served, new ones are refused before any work is done on them. See journal/overload.md.
+// A long pipeline across tags costs its gateway much before any call of it reaches a window, and waits for its keys where the router's
+// lines do not see it. So such pipelines have a line of their own, ahead of all that.
+//
+// They run for only busyCalls commands at once. The others wait for their turn, first come first served, and whole: cut into short pieces,
+// they would take a call for each command. A pipeline's hold begins with its turn, and its connection reads little more meanwhile.
+// So clients that wait for their replies are slowed, however many they are. New pipelines are refused only while the line's admission.Queue is overloaded.
 
 const (
-	// A gateway always takes fewPipelines at once, so no bulk load is refused here.
-	fewPipelines = 256
-	// An overload begins when more are under way than it serves in burstBacklog, and the router refuses some or their number has grown in two intervals in a row.
-	// Callers that wait for their replies make no such growth. It then takes only what it serves in overloadBacklog.
-	burstBacklog, overloadBacklog = 800 * time.Millisecond, 400 * time.Millisecond
-	intakeInterval                = 100 * time.Millisecond
-	// The rate is of about the last intakeMemory, and an overload ends when none has been refused for as long.
-	intakeMemory = time.Second
+	// In an overload a gateway takes only what it serves in overloadBacklog, and fewCommands at least.
+	overloadBacklog = 400 * time.Millisecond
+	fewCommands     = busyCalls / 4
+	// A client that sends again within promptReturn of its last reply is taken to wait for its replies.
+	promptReturn = 300 * time.Millisecond
 )
 
-// intake decides whether a gateway takes another pipeline. One is under way from when it comes to an idle
-// connection until that is idle again. It is safe for concurrent use.
+// intake is that line. It is safe for concurrent use.
 type intake struct {
-	underWay, ended atomic.Int64
-	// most is how many may be under way, or zero outside an overload. refusedAt is when one was last refused.
-	most, refusedAt atomic.Int64
-	// nextReview is when the fields below are next brought up to date.
-	nextReview atomic.Int64
-
-	mu sync.Mutex
-	// The counts were these when it was reviewed.
-	reviewed                    time.Duration
-	underWayBefore, endedBefore int64
-	waitsBefore                 uint64
-	// rate is the pipelines that end in a second, and growths the intervals in a row that have been part of an overload's start.
-	rate    float64
-	growths int
+	mu     sync.Mutex
+	demand admission.Queue
+	// running counts the commands of the batches that are under way, and of the turns that were given and are yet to be used.
+	running int
+	// waiting counts those of the turns in line.
+	waiting int
+	line    deque.Deque[*turn]
 }
 
-// takes reports whether a pipeline may begin. If so, end must follow. Waits is Options.Waits.
-func (in *intake) takes(now time.Duration, waits func() uint64) bool {
-	next := in.nextReview.Load()
-	if int64(now) >= next && in.nextReview.CompareAndSwap(next, int64(now+intakeInterval)) {
-		in.review(now, waits())
-	}
-	if most := in.most.Load(); most != 0 && in.underWay.Load() >= most {
-		in.refusedAt.Store(int64(now))
-		return false
-	}
-	in.underWay.Add(1)
-	return true
+// turn is one connection's place in the line.
+type turn struct {
+	commands int
+	wake     func()
+	// given means that its commands count as running.
+	given atomic.Bool
+	// left means that its connection no longer wants it. The intake's lock guards it.
+	left bool
 }
 
-func (in *intake) end() {
-	in.underWay.Add(-1)
-	in.ended.Add(1)
-}
-
-// endRefused is end for one that the router has refused. That is no service, and it shows an overload.
-func (in *intake) endRefused(now time.Duration) {
-	in.underWay.Add(-1)
-	in.refusedAt.Store(int64(now))
-}
-
-func (in *intake) review(now time.Duration, waits uint64) {
+// refuses takes in a new pipeline of so many commands, and reports whether it is refused.
+func (in *intake) refuses(now time.Duration, commands int, newcomer bool) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	underWay, ended, passed := in.underWay.Load(), in.ended.Load(), (now - in.reviewed).Seconds()
-	present := float64(ended-in.endedBefore) / passed
-	in.rate += (present - in.rate) * min(passed/intakeMemory.Seconds(), 1)
-	// A hiccup must pass for no overload, nor must an outage, in which no call waits for a window.
-	served := max(present, in.rate)
-	in.growths++
-	if in.underWayBefore <= fewPipelines || underWay <= in.underWayBefore || waits == in.waitsBefore {
-		in.growths = 0
+	q, backlog := &in.demand, in.running+in.waiting
+	q.Advance(now, backlog)
+	if newcomer {
+		q.Arrive(commands)
 	}
-	in.reviewed, in.underWayBefore, in.endedBefore, in.waitsBefore = now, underWay, ended, waits
-
-	refusing := now-time.Duration(in.refusedAt.Load()) < intakeMemory
-	goesOn := in.most.Load() != 0 && refusing
-	begins := (in.growths >= 2 || refusing) && float64(underWay) > served*burstBacklog.Seconds()
-	most := int64(0)
-	if goesOn || begins {
-		most = max(int64(served*overloadBacklog.Seconds()), fewPipelines)
+	begins := in.waiting > 0 && q.Grows() && float64(backlog) > q.Rate()*admission.BurstWait.Seconds()
+	goesOn := backlog > fewCommands && q.Sheds(now) && float64(backlog) > q.Rate()*overloadBacklog.Seconds()
+	if begins || goesOn {
+		q.Refuse(now)
 	}
-	in.most.Store(most)
+	return begins || goesOn
 }
 
-// turnsAway reports whether a batch that has just been made is refused for overload. If so, it finishes by itself.
-func (p *pipeline) turnsAway(b *batch) bool {
-	s := p.shared
-	if s.Waits == nil || b.oneTag || b.patient || len(b.ops) == 1 || !b.ops[0].lone || p.takenIn {
+// join returns nil if a batch of so many commands may start now, and otherwise its place. Wake is called once that turn is given.
+func (in *intake) join(commands int, wake func()) *turn {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.waiting == 0 && in.running < busyCalls {
+		return nil
+	}
+	t := &turn{commands: commands, wake: wake}
+	in.line.PushBack(t)
+	in.waiting += commands
+	return t
+}
+
+// start takes in a batch that is now under way.
+func (in *intake) start(commands int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.running += commands
+}
+
+// end takes in that so many commands no longer run, of which some were served. It gives the turns that there is room for.
+func (in *intake) end(commands, served int) {
+	var given []*turn
+	in.mu.Lock()
+	in.running -= commands
+	in.demand.Serve(served)
+	for in.line.Len() > 0 && (in.running < busyCalls || in.line.Front().left) {
+		t := in.line.PopFront()
+		if t.left {
+			continue
+		}
+		in.waiting -= t.commands
+		in.running += t.commands
+		t.given.Store(true)
+		given = append(given, t)
+	}
+	in.mu.Unlock()
+	for _, t := range given {
+		t.wake()
+	}
+}
+
+// leave gives up a place in the line, or the room that was kept for it.
+func (in *intake) leave(t *turn) {
+	in.mu.Lock()
+	given := t.given.Load()
+	if !given {
+		t.left = true
+		in.waiting -= t.commands
+	}
+	in.mu.Unlock()
+	if given {
+		in.end(t.commands, 0)
+	}
+}
+
+// entry is a connection's state in the intake.
+type entry struct {
+	// turn is its place in the line, or nil.
+	turn *turn
+	// verdict is on its next long batch.
+	verdict verdict
+}
+
+type verdict uint8
+
+const (
+	unjudged verdict = iota
+	taken
+	turnedAway
+	// hasTurn means that it need not line up again.
+	hasTurn
+)
+
+// isLong reports whether some commands on several tags are enough to go through the intake.
+func isLong(ops []*op) bool { return len(ops) > busyWindow }
+
+// awaitsTurn reports whether some commands on several tags, which could otherwise start, must wait.
+func (p *pipeline) awaitsTurn(ops []*op) bool {
+	e, in := &p.entry, &p.shared.intake
+	if !isLong(ops) {
 		return false
 	}
-	p.takenIn = s.intake.takes(p.now, s.Waits)
-	if p.takenIn {
+	if e.verdict == unjudged {
+		e.verdict = taken
+		// A pipeline that is partly done goes on, and a patient command is never refused.
+		isNew := ops[0].lone && !ops[0].waitedAgain && !slices.ContainsFunc(ops, func(o *op) bool { return o.patient })
+		if isNew && in.refuses(p.now, len(ops), p.isNewcomer(ops[0])) {
+			e.verdict = turnedAway
+		}
+	}
+	if e.verdict == taken && e.turn == nil {
+		e.turn = in.join(len(ops), p.host.Wake)
+	}
+	return e.verdict == taken && e.turn != nil
+}
+
+// useTurn starts the commands whose turn has come, if it has. Should they wait for something else by now, they go later without another.
+func (p *pipeline) useTurn() {
+	if t := p.entry.turn; t == nil || !t.given.Load() {
+		return
+	}
+	p.entry.verdict = hasTurn
+	p.send()
+	p.leaveLine()
+}
+
+func (p *pipeline) leaveLine() {
+	if t := p.entry.turn; t != nil {
+		p.entry.turn = nil
+		p.shared.intake.leave(t)
+	}
+}
+
+// leaveIntake is for whenever commands have been answered. A verdict holds only for the commands that it was on.
+func (p *pipeline) leaveIntake() {
+	if p.ops.Len() == 0 {
+		p.entry.verdict = unjudged
+		p.leaveLine()
+	}
+}
+
+// turnsAway takes in a batch that has just been made, and reports whether it is refused for overload. If so, it finishes by itself.
+func (p *pipeline) turnsAway(b *batch) bool {
+	if b.oneTag || !isLong(b.ops) {
+		return false
+	}
+	refused := p.entry.verdict == turnedAway && !b.patient
+	p.entry.verdict = unjudged
+	if !refused {
+		b.inIntake = true
+		p.shared.intake.start(len(b.ops))
 		return false
 	}
 	results := make([]txn.Result, len(b.ops))
@@ -110,18 +209,31 @@ func (p *pipeline) turnsAway(b *batch) bool {
 	return true
 }
 
-// noteOverload is for a batch that has been refused for overload.
-func (p *pipeline) noteOverload() {
-	if p.takenIn {
-		p.takenIn = false
-		p.shared.intake.endRefused(p.now)
+// endIntake takes in the results of a batch that has ended.
+func (p *pipeline) endIntake(b *batch, results []txn.Result) {
+	if !b.inIntake {
+		return
 	}
+	served := 0
+	for _, result := range results {
+		if result.Reply != nil {
+			served++
+		}
+	}
+	b.inIntake = false
+	p.shared.intake.end(len(b.ops), served)
 }
 
-// leaveIntake is for whenever commands have been answered.
-func (p *pipeline) leaveIntake() {
-	if p.takenIn && p.ops.Len() == 0 {
-		p.takenIn = false
-		p.shared.intake.end()
-	}
+// isNewcomer reports whether a batch that begins with some command was sent unprompted, and not because its client had just been answered.
+func (p *pipeline) isNewcomer(first *op) bool {
+	return first.lone && !first.waitedAgain && (p.answeredAt == 0 || first.came-p.answeredAt > promptReturn)
+}
+
+// waitsAgain reports whether a command that has had no turn in the router's lines stays in the queue, and gets another hold. Nothing of it was sent.
+// That is for a bulk load, whose client has sent more than a stall is meant for (deadline.go). No more of that load is read than fits the queue.
+func (p *pipeline) waitsAgain(b *batch, err error) bool {
+	isBulk := p.held > lightBytes && p.company > 1
+	// The first command of a load may have been taken for a lone one, which is refused sooner.
+	hadNoTurn := errors.Is(err, router.ErrNoTurn) || (b.patience == router.Impatient && errors.Is(err, router.ErrOverloaded))
+	return isBulk && hadNoTurn && !p.hungUp && p.shared.failsAt.Load() == 0
 }

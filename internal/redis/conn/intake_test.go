@@ -1,9 +1,19 @@
 package conn
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/spotkv/spotkv/internal/core/router"
+	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
+
+// pipelineDepth is the commands in each pipeline of an intakeModel.
+const pipelineDepth = 16
 
 // intakeModel is a cluster that serves 1,000 pipelines a second, first come first served, unless it is stalled.
 type intakeModel struct {
@@ -13,20 +23,22 @@ type intakeModel struct {
 	served, refusals int
 }
 
+func (m *intakeModel) underWay() int { return (m.running + m.waiting) / pipelineDepth }
+
 // run offers so many pipelines in each millisecond, and returns the most that were under way.
-func (m *intakeModel) run(d time.Duration, offered func() int) (most int64) {
+func (m *intakeModel) run(d time.Duration, newcomers bool, offered func() int) (most int) {
 	m.served, m.refusals = 0, 0
-	// Calls wait for a window whenever there is a backlog.
-	waits := func() uint64 { return uint64(m.now) * uint64(min(m.underWay.Load(), 1)) }
 	for end := m.now + d; m.now < end; m.now += time.Millisecond {
 		for range offered() {
-			if !m.takes(m.now, waits) {
+			if m.refuses(m.now, pipelineDepth, newcomers) {
 				m.refusals++
+			} else if m.join(pipelineDepth, func() {}) == nil {
+				m.start(pipelineDepth)
 			}
 		}
-		most = max(most, m.underWay.Load())
-		if !m.stalled && m.underWay.Load() > 0 {
-			m.end()
+		most = max(most, m.underWay())
+		if !m.stalled && m.running > 0 {
+			m.end(pipelineDepth, pipelineDepth)
 			m.served++
 		}
 	}
@@ -38,54 +50,119 @@ func (m *intakeModel) half() int { return int(m.now / time.Millisecond % 2) }
 func TestPipelinesBeyondTheCapacityAreRefusedAtOnce(t *testing.T) {
 	m := &intakeModel{now: time.Second}
 	five := func() int { return 5 }
-	m.run(3*time.Second, m.half)
-	if most := m.run(3*time.Second, five); most > 1500 {
+	m.run(3*time.Second, true, m.half)
+	if most := m.run(3*time.Second, true, five); most > 1500 {
 		t.Errorf("at the start %d were under way", most)
 	}
-	if most := m.run(5*time.Second, five); most > 450 || m.served < 5000 {
+	if most := m.run(5*time.Second, true, five); most > 450 || m.served < 5000 {
 		t.Errorf("%d were served, and %d under way", m.served, most)
 	}
-	m.run(2*time.Second, m.half)
-	m.run(time.Millisecond, func() int { return 3000 })
+	m.run(2*time.Second, true, m.half)
+	m.run(time.Millisecond, true, func() int { return 3000 })
 	if m.refusals > 0 {
 		t.Errorf("afterwards %d of a burst were refused", m.refusals)
 	}
 }
 
 func TestCallersThatWaitForTheirPipelinesAreNotRefused(t *testing.T) {
-	m := &intakeModel{now: time.Second}
-	m.run(10*time.Second, func() int { return 1500 - int(m.underWay.Load()) })
-	if m.refusals > 0 {
-		t.Errorf("%d were refused", m.refusals)
+	for _, callers := range []int{1500, 9000} {
+		m := &intakeModel{now: time.Second}
+		again := func() int { return callers - m.underWay() }
+		m.run(time.Millisecond, true, again)
+		refusals := m.refusals
+		if m.run(10*time.Second, false, again); refusals+m.refusals > 0 || m.served < 10_000 {
+			t.Errorf("of %d callers' pipelines %d were served, and %d refused", callers, m.served, refusals+m.refusals)
+		}
 	}
 }
 
 func TestAHiccupRefusesNoPipeline(t *testing.T) {
 	m := &intakeModel{now: time.Second}
 	load := func() int { return min(int(m.now/time.Millisecond%10), 1) }
-	m.run(5*time.Second, load)
+	m.run(5*time.Second, true, load)
 	m.stalled = true
-	m.run(450*time.Millisecond, load)
+	m.run(450*time.Millisecond, true, load)
 	refusals := m.refusals
 	m.stalled = false
-	if m.run(5*time.Second, load); refusals+m.refusals > 0 {
+	if m.run(5*time.Second, true, load); refusals+m.refusals > 0 {
 		t.Errorf("%d were refused", refusals+m.refusals)
 	}
 }
 
-// All the callers came within one interval, so their number never grows. The router refuses each after a while, and it comes back.
-func TestRefusalsByTheRouterStartAnOverload(t *testing.T) {
-	m := &intakeModel{now: time.Minute}
-	m.run(time.Millisecond, func() int { return 9000 })
-	m.run(5*time.Second, func() int {
-		if m.underWay.Load() > 1000 {
-			for range 4 {
-				m.endRefused(m.now)
-			}
+// The callers that were refused come back at once, and no others come.
+func TestRefusalsDoNotKeepAnOverloadGoing(t *testing.T) {
+	m := &intakeModel{now: time.Second}
+	if m.run(3*time.Second, true, func() int { return 5 }); m.refusals == 0 {
+		t.Fatal("there was no overload")
+	}
+	again := func() int { return 2000 - m.underWay() }
+	m.run(admission.OverloadMemory+300*time.Millisecond, false, again)
+	if m.run(5*time.Second, false, again); m.refusals > 0 {
+		t.Errorf("%d were refused", m.refusals)
+	}
+}
+
+func increments(prefix string, n int) (commands []string) {
+	for i := range n {
+		commands = append(commands, fmt.Sprint("incr ", prefix, i))
+	}
+	return commands
+}
+
+func TestLongPipelinesWaitWholeForTheirTurnAndHaveTheirHoldFromThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		in := &w.shared.intake
+		in.start(busyCalls)
+		w.shared.calls.Add(busyCalls)
+		waits, leaves, short := w.dial(), w.dial(), w.dial()
+		leaves.send(increments("left", pipelineDepth)...)
+		waits.send(increments("waits", pipelineDepth)...)
+		if got := short.ask("incr a", "incr b", "get left0"); got != "nil" {
+			t.Errorf("a short pipeline got %s", got)
 		}
-		return 5
+		leaves.close()
+		w.run(3 * writeHold)
+		if len(waits.replies) > 0 || in.waiting == 0 {
+			t.Fatalf("before its turn a pipeline got %v", waits.replies)
+		}
+		in.end(busyCalls, busyCalls)
+		w.shared.calls.Add(-busyCalls)
+		w.run(time.Second)
+		if got := fmt.Sprint(waits.replies); len(waits.replies) != pipelineDepth || strings.Contains(got, notApplied) {
+			t.Errorf("in its turn it got %s", got)
+		}
+		if got := short.ask("get left0"); got != "nil" {
+			t.Errorf("the pipeline of a client that had left made %s", got)
+		}
+		w.finish()
 	})
-	if n := m.underWay.Load(); n > 450 {
-		t.Errorf("%d are under way", n)
+}
+
+func TestABulkLoadThatHasHadNoTurnLinesUpAgain(t *testing.T) {
+	for _, name := range []string{"ordered", "unordered"} {
+		for valueBytes, wantServed := range map[int]bool{10: false, 32 << 10: true} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1, Options{})
+				w.prompt = true
+				s := w.dial()
+				s.ask("client setname " + name)
+				opens := time.Now().Add(4 * writeHold)
+				w.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
+					if time.Now().After(opens) {
+						return apply()
+					}
+					time.Sleep(writeHold / 2)
+					return router.Result{Err: router.ErrNoTurn}
+				}
+				value := strings.Repeat("v", valueBytes)
+				s.ask(slices.Repeat([]string{"append a " + value, "append b " + value}, 4)...)
+				got := fmt.Sprint(s.replies)
+				if served := !strings.Contains(got, notApplied); served != wantServed || (served && s.replies[7].Int != int64(4*valueBytes)) {
+					t.Errorf("%s, with values of %d bytes: %s", name, valueBytes, got)
+				}
+				w.finish()
+			})
+		}
 	}
 }

@@ -15,9 +15,9 @@ import (
 const (
 	// window is how many commands of a connection may be unanswered.
 	window = 1024
-	// With busyCalls in flight for all connections, the window is busyWindow. Deep
-	// pipelines then wait, where the dispatcher would refuse everybody.
-	busyCalls, busyWindow = router.MaxCalls / 4, 4
+	// With busyCalls in flight for all connections, the window is busyWindow. Deep pipelines then wait, where the dispatcher
+	// would refuse everybody. An ordered connection, whose long batches take turns (intake.go), has busyOrderedWindow.
+	busyCalls, busyWindow, busyOrderedWindow = router.MaxCalls / 4, 4, 64
 	// connectionBytes bounds a connection's unanswered requests and unread replies.
 	// It is large because many clients write a whole pipeline before they read.
 	connectionBytes = 64 << 20
@@ -47,6 +47,8 @@ type op struct {
 	write   bool
 	// lone means that no command was unanswered when it came.
 	lone bool
+	// waitedAgain means that it has had no turn within a hold, and has lined up again.
+	waitedAgain bool
 	// came is when it was read from the socket, and queued when its session took it. For its deadline, see deadline.go.
 	came, queued, deadline time.Duration
 	tagLink
@@ -178,10 +180,9 @@ type pipeline struct {
 
 	spareOps     []*op
 	spareBatches []*batch
-	// takenIn means that it counts in the intake.
-	takenIn bool
-	picked  []*op
-	calls   []router.Call
+	entry        entry
+	picked       []*op
+	calls        []router.Call
 }
 
 func (p *pipeline) init(s *Shared, host Host, id int64, in *input) {
@@ -203,6 +204,7 @@ func (p *pipeline) tick() {
 		p.hangUp()
 	}
 	p.reviewFenceWait()
+	p.useTurn()
 	if p.now >= orNever(p.sight.calmAt) {
 		p.checkCalm()
 	}
@@ -250,7 +252,11 @@ func (p *pipeline) tooMuch(bytes int) bool {
 
 // crowded reports whether further commands should wait.
 func (p *pipeline) crowded() bool {
-	return p.windowFull() || (p.ops.Len() >= busyWindow && p.shared.calls.Load() > busyCalls) || p.tooMuch(p.held) || p.fillsWaitingShare()
+	most := busyWindow
+	if p.ops.Len() >= busyWindow && p.ops.Back().ordered {
+		most = busyOrderedWindow
+	}
+	return p.windowFull() || (p.ops.Len() >= most && p.shared.calls.Load() >= busyCalls) || p.tooMuch(p.held) || p.fillsWaitingShare()
 }
 
 // backedUp reports whether large replies should wait for the client to read.

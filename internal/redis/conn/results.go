@@ -18,6 +18,7 @@ var (
 // finish takes in the results of a batch's first commands. A command that gets no reply here stays in the queue, and goes again in its turn.
 func (p *pipeline) finish(b *batch, results []txn.Result) {
 	p.retire(b)
+	p.endIntake(b, results)
 	b.keepHolders(results)
 	first := b.ops[0]
 	if len(results) == 0 { // the first reply is large
@@ -29,13 +30,17 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 	}
 
 	lastApplied := lastApplied(b.ops, results)
-	var behindFailure, withheld bool
+	var behindFailure, withheld, slowed bool
 	var failed *op // the last command that has got a failure
 	var failure error
 	for i, result := range results {
 		o := b.ops[i]
 		if o.isHeldBack(result.Err) {
 			break // and none behind it has had any effect
+		}
+		if i > lastApplied && p.waitsAgain(b, result.Err) {
+			slowed, first.waitedAgain = true, true
+			break
 		}
 		if p.lacksRoom(o, result.Reply) {
 			if !b.write && o != p.ops.Front() {
@@ -63,14 +68,13 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 		behindFailure = behindFailure || result.Err != nil
 	}
 
-	if !withheld {
+	if !withheld && !slowed {
 		if p.waits(first) {
 			p.endVigil()
 		}
 		p.haste.note(p, b, failed != nil)
 	}
 	if failed != nil && errors.Is(failure, router.ErrOverloaded) {
-		p.noteOverload()
 		p.refuseOverload(failed)
 	}
 	if p.hungUp || b.began < p.stoodStillAt {

@@ -252,9 +252,12 @@ func (w *world) finish() {
 	w.run(5 * time.Second) // in which the shards settle their transactions
 	s := w.shared
 	w.runUntil(doubtfulFor, func() bool { return len(s.tokens.open) == 0 }) // those of writes that were left are kept for their resends
-	left := []int64{s.open.Load(), s.held.Load(), s.calls.Load(), int64(len(s.fences.byTag)), int64(len(s.room.lines)), int64(len(s.tokens.open)), s.patientOps.Load()}
+	left := []int64{
+		s.open.Load(), s.held.Load(), s.calls.Load(), int64(len(s.fences.byTag)), int64(len(s.room.lines)), int64(len(s.tokens.open)), s.patientOps.Load(),
+		int64(s.intake.running), int64(s.intake.waiting),
+	}
 	if !ended || slices.Max(left) > 0 || slices.Min(left) < 0 || s.reserve.free.Load() < 1 {
-		w.t.Fatalf("something is left after the end: %v connections, bytes, calls, fences, lines, tokens and patient commands, and %d free places", left, s.reserve.free.Load())
+		w.t.Fatalf("something is left after the end: %v connections, bytes, calls, fences, lines, tokens, patient commands and commands in the intake, and %d free places", left, s.reserve.free.Load())
 	}
 }
 

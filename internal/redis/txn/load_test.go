@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,7 @@ func (w *world) atRest() {
 		mu.Lock()
 		defer mu.Unlock()
 	}
-	if y := &w.yard; len(y.last)+len(y.forming)+len(y.ready)+y.visits+len(w.ends.byShard) != 0 {
+	if y := &w.yard; len(y.last)+len(y.forming)+len(y.ready)+y.visits+y.waiting+len(w.ends.byShard) != 0 {
 		w.Errorf("the yard is left as %+v, and the ends as %+v", y, &w.ends)
 	}
 	if w.room.used != 0 || len(w.room.waiting) != 0 {
@@ -253,4 +254,44 @@ func TestAnImageWithRoomGrowsAheadOfThoseThatWait(t *testing.T) {
 	if !g.grow(begun, 20) {
 		t.Error("one that had begun must start over, though there is room")
 	}
+}
+
+// A call costs the cell the same whatever it carries, so its capacity is in how many commands share one.
+func TestABacklogOfPipelinesSharesItsCallsAndIsServedInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, rounds, depth, keys = 400, 3, 16, 100_000
+		w := newTimedWorld(t, 256)
+		var mu sync.Mutex
+		free, calls := time.Now(), 0
+		w.cluster.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
+			mu.Lock()
+			calls++
+			wait := max(time.Until(free), 0) + 100*time.Microsecond
+			free = time.Now().Add(wait)
+			mu.Unlock()
+			time.Sleep(wait)
+			return apply()
+		}
+		var group sync.WaitGroup
+		for client := range clients {
+			group.Go(func() {
+				random := rand.New(rand.NewPCG(1, uint64(client)))
+				for range rounds {
+					var requests []Request
+					for range depth {
+						requests = append(requests, one("set", fmt.Sprint("k", random.IntN(keys)), "v"))
+					}
+					if err := w.pipeline(requests...)[0].Err; err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		group.Wait()
+		w.atRest()
+		if commands := clients * rounds * depth; calls > commands/2 {
+			t.Errorf("%d commands took %d calls", commands, calls)
+		}
+		t.Log(calls)
+	})
 }

@@ -72,7 +72,7 @@ func (s *Stream) callTag(requests []Request, done func([]Result)) router.Call {
 		command.AppendHeader(body[:0], first.Proto, command.Whole)
 	}
 	return router.Call{
-		Write: t.write, Tag: first.Tag, Ticket: &t.ticket, Patience: first.Patience, Holders: holdersOf(requests),
+		Write: t.write, Tag: first.Tag, Ticket: &t.ticket, Patience: first.Patience, Newcomer: first.Newcomer, Holders: holdersOf(requests),
 		Waited: first.Waited, Deadline: first.Deadline, Body: body, Done: t.takeResult,
 	}
 }

@@ -20,6 +20,8 @@ const (
 	trainRequests = 16 * batchRequests
 	// leastRoom is that of a cluster with few shards.
 	leastRoom = 256
+	// A train of fullMembers is full at fullRequests. More would save few calls, and its rounds would be taken for a stall of its shards.
+	fullMembers, fullRequests = 64, 2 * batchRequests
 )
 
 // class is what the jobs of a train have in common.
@@ -57,6 +59,8 @@ type train struct {
 	ahead  int
 	behind []*train
 	left   bool
+	// waiting is its part of the yard's count.
+	waiting int
 	// plan, unless it is nil, was made as its members came. So the shards need not wait for that once the train ahead has ended.
 	plan *plan
 }
@@ -73,9 +77,17 @@ type yard struct {
 	anyReady atomic.Bool
 	// visits counts the calls that trains under way make in a round. Past room they come to each shard more than once, so that jobs gain by waiting for company.
 	visits, room int
+	// waiting counts the visits of the jobs that have yet to leave, as if each went alone.
+	waiting int
 }
 
 func (y *yard) hasRoomFor(l *load) bool { return l.alone || y.visits < y.room }
+
+// mayPass reports whether a job that meets nobody may leave ahead of the trains that wait. If much waits, it joins them.
+// The jobs behind it would otherwise need trains of their own, each of which waits for the last.
+func (y *yard) mayPass(l *load) bool { return l.alone || (y.hasRoomFor(l) && y.waiting < y.room) }
+
+func (t *train) isFull() bool { return len(t.members) >= fullMembers && t.requests >= fullRequests }
 
 // holdsAny reports whether a train has or awaits one of a job's keys.
 func (y *yard) holdsAny(j *job) bool {
@@ -100,8 +112,8 @@ func (y *yard) join(j *job, l *load, owners cluster.Map) (t *train, leaves bool)
 			ahead = append(ahead, other)
 		}
 	}
-	t, leaves = y.forming[l.class], ahead == nil && y.hasRoomFor(l)
-	fresh := leaves || t == nil || !t.fits(l) || slices.ContainsFunc(ahead, func(other *train) bool { return other.number > t.number })
+	t, leaves = y.forming[l.class], ahead == nil && y.mayPass(l)
+	fresh := leaves || t == nil || t.isFull() || !t.fits(l) || slices.ContainsFunc(ahead, func(other *train) bool { return other.number > t.number })
 	if fresh {
 		y.trains++
 		t = &train{load: load{class: l.class}, number: y.trains}
@@ -116,6 +128,8 @@ func (y *yard) join(j *job, l *load, owners cluster.Map) (t *train, leaves bool)
 			other.behind, t.ahead = append(other.behind, t), t.ahead+1
 		}
 	}
+	y.waiting += l.visits
+	t.waiting += l.visits
 	if leaves {
 		y.letGo(t)
 	} else if fresh {
@@ -138,6 +152,7 @@ func (y *yard) review(t *train) {
 }
 
 func (y *yard) letGo(t *train) {
+	y.waiting -= t.waiting
 	if t.left, y.visits = true, y.visits+t.visits; y.forming[t.class] == t {
 		delete(y.forming, t.class)
 	}

@@ -212,6 +212,7 @@ func load() {
 	closed := flag.Bool("closed", false, "each connection sends a whole pipeline when it has its replies, and there is no rate")
 	name := flag.String("name", "", "of the connections")
 	seed := flag.Uint64("seed", 1, "")
+	timeout := flag.Duration("timeout", 10*time.Second, "how long a client waits for the replies to a pipeline")
 	flag.Parse()
 	gateways := strings.Split(*addrs, ",")
 	r := &result{Seconds: make([]second, *seconds), Gateways: make([]second, len(gateways)), Errors: map[string]int{}}
@@ -286,7 +287,7 @@ func load() {
 						}
 					}
 					if err == nil {
-						c.SetDeadline(time.Now().Add(10 * time.Second))
+						c.SetDeadline(time.Now().Add(*timeout))
 						_, err = c.Write(out)
 					}
 					for _, w := range what {
