@@ -18,7 +18,7 @@ var stormMutants = []struct {
 	edits                 []edit
 }{
 	{"a gateway that sends all that it is offered", "burst", failedInStorm, []edit{
-		{"core/router/admission.go", "return float64(a.inFlight.len+len(a.orphans)+1) <= a.window", "return true"},
+		{"core/router/admission.go", "return float64(a.inFlight.len+len(a.orphans)+1) <= a.window.Size()", "return true"},
 	}},
 	{"hedges by a fixed time and without a budget", "burst", costMore, []edit{
 		{"core/router/poll.go", "max(cell.delays.secondTryAfter(&cell.polls.patience), pollTicks*p.tick)", "5 * time.Millisecond"},
