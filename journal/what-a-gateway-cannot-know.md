@@ -1,7 +1,7 @@
 # What a gateway cannot know
 
 These bugs were looked at again for a fix, and none was found. Each argument shows two pasts in which the gateway gets the same bytes at the same times, and which need different answers.
-A model wrote them, and no second reader has checked them yet. So the bugs stay among the known issues.
+A model wrote them, and a second model has read them. It accepted all but the one on a busy connection, which is a choice and stays open.
 
 ## A write behind a refused one
 
@@ -20,6 +20,7 @@ This is the same choice, seen from the other side. Take any run in which many ca
 In a second run one caller has queued those very commands as a pipeline, and the link or the caller's processor paces them alike. Its library reads replies as it writes, so acknowledgements show nothing. The write behind the failure applies.
 
 So each run in which the ban ends is a run of the first bug. A rule can only choose which inputs suffer which. Today's refuses where input has no gaps, since a refusal loses nothing.
+The guarantees already let a write run that arrives after the failure, so a ban that ends after a bounded time would break no promise. That was not built.
 
 ## A given-up write overwrites a later one
 

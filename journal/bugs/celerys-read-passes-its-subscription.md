@@ -36,3 +36,6 @@ So after tries of over 25 ms, the gateway has the exchange date its messages aga
 Dates cannot close every such gap: each delay must make a message look older, so some delay makes it look too old.
 
 **Tests.** `TestANewLeaderDatesTheMessagesOfTheLast`, `TestASubscriberGetsTheMessageOfATransactionThatAnotherShardHeldUp`, three plants, and `unconfirmed_subscriber_in_a_failover`. `TestOpenBugCeleryMissesAHeldUpResultInAFailover` shows what is left.
+
+**What that broke.** A model tester found that while a channel's shard was down, nobody could read its result from a shard that served. The read now waits for 0.4 s at most, which also replaces the rule for parked shards. In a longer stall Celery relies on the leaders' dates.
+`TestASubscriptionThatStallsDoesNotKeepItsKeyFromBeingRead` and `subscription_blocks_a_healthy_shards_read` show it. The first test's subscription now takes 150 ms, where it took a second.

@@ -22,3 +22,10 @@ One that begins like an announced pipeline waits up to 250 ms for that word. If 
 **What is left.** A resend still runs if the planner is away or does not know the gateways yet, if the second gateway is of 0.10, if the client's timeout is under 2.5 s, or if the pipeline is under 1 KiB. So does the resend of a single write, as on Valkey.
 
 **Test.** `TestALongPipelineThatIsResentThroughAnotherGatewayCountsOnce`, `TestAPipelineLikeASlowOneWhoseClientStillWaitsRuns`; `plain_pipeline_counts_twice`, and `longer_pipeline_counts_twice`, where 106,496 of 500,000 counters were too high before.
+
+## What that broke
+
+A model tester found two faults.
+
+- A pipeline's first KiB can be no more than a script's source. So one slow pipeline made every lone `EVAL` of that script wait, and some got `UNKNOWN`. What is announced now covers the whole first command too (`TestAnotherCallOfASlowPipelinesScriptIsNoResend`, `one_slow_pipeline_fails_other_scripts`). One gateway's own guard still goes by the first KiB, for 2 s.
+- A half-closed pipeline counted as left though it was served whole, so its next run got `UNKNOWN`. Other gateways now hear only of a real close, and its own forgets it once a reply has drawn no reset (`TestAHalfClosedPipelineThatWasServedMayBeSentAgain`, `served_half_close_refuses_the_next_run`).

@@ -9,6 +9,6 @@
 **Fix.** It keeps the time by which the resend is due, and doubles from that (`conn/pauses.go`).
 My first bound missed that one pause can swallow two resends. A test that plays a kernel's resends through 100,000 random series of pauses found that at once.
 
-**What is left.** Pauses that follow each other closely still add up, to four minutes at most. A gateway cannot tell a pause of its process, in which its kernel takes a close, from one of its machine.
+**What is left.** Pauses that follow each other closely still add up, to four minutes at most. A pause of the process alone loses no close, since the kernel takes it. The kernel's stamps on packets could tell such a pause from one of the machine. That was not built.
 
 **Test.** `TestShortPausesDoNotAddUpToMinutes`, `TestACloseThatPausesHaveSwallowedComesBeforeTheGatewayTrustsItsClient` and `short_pauses_add_up_to_minutes`.

@@ -5,8 +5,8 @@ import "testing"
 func TestOrphanMutants(t *testing.T) {
 	t.Parallel()
 	for name, e := range map[string]edit{
-		"a late write that minds no trace":         {"redis/command/latejobs.go", "found = true", "found = false"},
-		"a transaction that leaves no trace":       {"redis/command/staged.go", "leaveTrace(x, keyspace.ParseHead(c.Key))", "_ = c"},
+		"a late write that minds no trace":         {"redis/command/latejobs.go", "senderIn(value) != sender", "senderIn(value) != sender && false"},
+		"a transaction that leaves no trace":       {"redis/command/staged.go", "leaveTrace(x, keyspace.ParseHead(c.Key), senderIn(c.Value))", "_ = c"},
 		"a late write that takes itself for young": {"redis/conn/orphans.go", "deadline-owners[i].came", "0"},
 	} {
 		t.Run(name, func(t *testing.T) {

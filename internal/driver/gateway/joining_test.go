@@ -141,7 +141,7 @@ func TestCeleryFindsItsResultOrHearsItThoughTheLeaderChanges(t *testing.T) {
 	shards := commandtest.NewCluster(1)
 	slow := forgetfulLeader{distant{shards, func(call router.Call) time.Duration {
 		if mentions(call, "_listen") {
-			return time.Second
+			return 150 * time.Millisecond
 		}
 		return 0
 	}}}
@@ -159,5 +159,23 @@ func TestCeleryFindsItsResultOrHearsItThoughTheLeaderChanges(t *testing.T) {
 		if found != "done" && heard != "message" {
 			t.Error("the read has found nothing, and no message has come")
 		}
+	})
+}
+
+func TestASubscriptionThatStallsDoesNotKeepItsKeyFromBeingRead(t *testing.T) {
+	slow := distant{commandtest.NewCluster(1), func(call router.Call) time.Duration {
+		if mentions(call, "_listen") {
+			return 5 * time.Second
+		}
+		return 0
+	}}
+	withClients(t, slow, Options{PatientKeys: []string{conn.JobKeys}}, func(t *testing.T, dial func() *peer, _ func()) {
+		dial().do("set", "celery-task-meta-1", "done")
+		dial().block("subscribe celery-task-meta-1")
+		began := time.Now()
+		if dial().block("get celery-task-meta-1").expect("$done"); time.Since(began) > time.Second {
+			t.Errorf("the read took %v", time.Since(began))
+		}
+		time.Sleep(20 * time.Second)
 	})
 }

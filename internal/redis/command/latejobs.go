@@ -18,8 +18,9 @@ import (
 // Such a late write must not undo or repeat a write that came after it, through whichever gateway. So from cluster.Format9 on:
 //
 //  1. A write to such a queue leaves a trace: a hidden row that says when it ran, and which job it named.
-//     A command that names no job, or too many, leaves a trace that stands for every job.
+//     A sorted set's pops and ranges count as naming the jobs that they remove. Any other command leaves a trace that stands for every job.
 //  2. A late write says how old it is. It runs only if none of its jobs has a trace that is younger.
+//     The traces of its own gateway's patient writes do not count, since that gateway keeps them in order with it.
 //
 // Writes of other jobs, and a list's pops, leave the same jobs in the queue whether they come before a late write or after it.
 
@@ -27,7 +28,7 @@ const (
 	// LateJobLife is how long after its arrival at a gateway a late write may run, and so how long a trace is kept.
 	LateJobLife = time.Minute
 	// mostTracedJobs bounds the traces of one command on one key.
-	mostTracedJobs = 64
+	mostTracedJobs = 4096
 	// everyJob is the digest in a trace that stands for all jobs.
 	everyJob = 0
 )
@@ -73,7 +74,10 @@ func namedJobs(spec *Spec, args Args) (digests []uint64, exact bool) {
 	switch spec.Name {
 	case "lpush", "rpush":
 		// A push can only repeat another. A worker puts a job back at the other end, which is no repeat.
-		return []uint64{(xxhash.Sum64(args[2]) + xxhash.Sum64String(spec.Name)) | 1}, true
+		return []uint64{digestOfJob(args[2], spec.Name)}, true
+	case "lrem":
+		jobs = args[3:]
+	case "zpopmin", "zpopmax", "zmpop", "bzpopmin", "bzpopmax", "bzmpop", "zremrangebyrank", "zremrangebyscore", "zremrangebylex": // see RemovesRanks
 	case "sadd", "srem", "zrem":
 		jobs = args[2:]
 	case "zincrby":
@@ -86,9 +90,28 @@ func namedJobs(spec *Spec, args Args) (digests []uint64, exact bool) {
 		return nil, false
 	}
 	for _, job := range jobs {
-		digests = append(digests, xxhash.Sum64(job)|1)
+		digests = append(digests, digestOfJob(job, ""))
 	}
 	return digests, true
+}
+
+// digestOfJob is never everyJob. The command is that of a push, and otherwise empty.
+func digestOfJob(job []byte, push string) uint64 {
+	return (xxhash.Sum64(job) + xxhash.Sum64String(push)) | 1
+}
+
+// RemovesRanks implements keyspace.Observer. The traces are left once the command has run.
+func (e events) RemovesRanks(c *keyspace.Collection, lo, hi int) {
+	x := e.x
+	switch {
+	case !x.keepsTraces() || c.Class != keyspace.KeyRows || queueKind(c.Name) != keyspace.SortedSetKind:
+	case hi-lo > mostTracedJobs:
+		x.owedTraces = append(x.owedTraces, traceHead(c.Name, everyJob))
+	default:
+		for _, item := range c.Slice(lo, hi, false) {
+			x.owedTraces = append(x.owedTraces, traceHead(c.Name, digestOfJob(scored(item).Name, "")))
+		}
+	}
 }
 
 // leavesTraces reports whether a late write could undo or repeat a command. Those that carry others leave that to them.
@@ -105,6 +128,10 @@ func traceJobs(x *Request, spec *Spec, args Args) error {
 	if !spec.Has(Write) || !x.keepsTraces() {
 		return nil
 	}
+	for _, owed := range x.owedTraces {
+		leaveTrace(x, owed, x.sender)
+	}
+	x.owedTraces = nil
 	keys, step := spec.KeysIn(args)
 	for i := 0; i < len(keys); i += step {
 		kind := queueKind(keys[i])
@@ -123,7 +150,7 @@ func traceJobs(x *Request, spec *Spec, args Args) error {
 			digests = []uint64{everyJob}
 		}
 		for _, digest := range digests {
-			leaveTrace(x, traceHead(keys[i], digest))
+			leaveTrace(x, traceHead(keys[i], digest), x.sender)
 		}
 	}
 	return nil
@@ -147,9 +174,10 @@ func traceHead(key []byte, job uint64) keyspace.Head {
 
 // leaveTrace stores one. Its name ends with the time and a new id, so it needs no read.
 // A transaction across shards only stages the head, and its commit comes here again.
-func leaveTrace(x *Request, h keyspace.Head) {
+func leaveTrace(x *Request, h keyspace.Head, sender uint64) {
+	h.Payload = binary.BigEndian.AppendUint64(nil, sender)
 	if x.sharing != nil {
-		x.Tx.Put(h.AppendKey(nil), []byte{0})
+		x.Tx.Put(h.AppendKey(nil), h.Payload)
 		x.AddBytes(0)
 		return
 	}
@@ -159,19 +187,37 @@ func leaveTrace(x *Request, h keyspace.Head) {
 	x.PutExcused(&h)
 }
 
+// senderIn returns the sender that ends a trace's row, staged or stored. It is zero if that is not known.
+func senderIn(value []byte) uint64 {
+	if len(value) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(value[len(value)-8:])
+}
+
+// senderOf returns a number for the gateway of a dated token, or zero for any other token.
+func senderOf(token []byte) uint64 {
+	if !IsDated(token) {
+		return 0
+	}
+	gateway, _, _ := bytes.Cut(token[len(datedPrefix)+birthLen:], []byte(":"))
+	return xxhash.Sum64(gateway) | 1
+}
+
 func isStagedTrace(c rows.Change) bool {
 	h := keyspace.ParseHead(c.Key)
 	return h.Class == keyspace.StagedRows && bytes.HasPrefix(h.Name, []byte{keyspace.OfTrace})
 }
 
-// hasTraceSince reports whether a write has named a job at some time or later.
-func hasTraceSince(x *Request, key []byte, job uint64, since cluster.Millis) (found bool) {
+// hasTraceSince reports whether a write of another sender has named a job at some time or later.
+func hasTraceSince(x *Request, key []byte, job, sender uint64, since cluster.Millis) (found bool) {
 	h := traceHead(key, job)
 	prefix := slices.Clip(h.AppendKey(nil))
 	span := rows.Span{Lo: binary.BigEndian.AppendUint64(prefix, uint64(since)), Hi: append(prefix, 0xff)}
-	x.ScanRows(span, func(_, _ []byte) bool {
-		found = true
-		return false
+	x.ScanRows(span, func(_, value []byte) bool {
+		x.Work++
+		found = senderIn(value) != sender
+		return !found && x.Exceeded() == nil
 	})
 	return found
 }
@@ -183,7 +229,7 @@ func runLate(x *Request, args Args) error {
 		return err
 	}
 	once, err := ParseOnce(args[2:])
-	if err != nil || !Is(args[2], "once") || len(once.Command) == 0 {
+	if err != nil || !Is(args[2], "once") || len(once.Command) == 0 || !IsDated(once.Token) {
 		return ErrMalformed
 	}
 	spec, err := Find(once.Command)
@@ -196,8 +242,13 @@ func runLate(x *Request, args Args) error {
 		return err
 	}
 	digests, _ := namedJobs(spec, once.Command)
+	if spec.Group == "list" { // which an LREM may have named
+		for _, job := range once.Command[2:min(len(once.Command), 2+mostTracedJobs)] {
+			digests = append(digests, digestOfJob(job, ""))
+		}
+	}
 	for _, digest := range append(digests, everyJob) {
-		if hasTraceSince(x, key, digest, max(x.Now-cluster.Millis(age), 0)) {
+		if hasTraceSince(x, key, digest, senderOf(once.Token), max(x.Now-cluster.Millis(age), 0)) {
 			return x.null()
 		}
 		err = x.Exceeded()
@@ -206,4 +257,9 @@ func runLate(x *Request, args Args) error {
 		}
 	}
 	return x.Run(Lookup(args[2]), args[2:])
+}
+
+// AddsJobsOnce reports whether a command that AddsJobs leaves the same jobs in its queue however often it runs.
+func AddsJobsOnce(args Args) bool {
+	return Is(args[0], "sadd") || (Is(args[0], "zadd") && !hasWord(args[2:], "incr"))
 }

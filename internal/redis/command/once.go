@@ -228,7 +228,10 @@ func (o *Once) apply(x *Request, transaction bool, commands []Args, run func() (
 		}
 	}
 	grownBefore := x.AddedBytes - x.ExcusedBytes
+	outerSender := x.sender
+	x.sender = cmp.Or(senderOf(o.Token), outerSender)
 	record, err := run()
+	x.sender = outerSender
 	if err != nil || !record {
 		return err
 	} else if len(x.Out)-start > MaxRecordedBytes {

@@ -190,7 +190,7 @@ func applyChanges(x *Request, args Args) error {
 		case isStagedEdits(c):
 			edits = append(edits, c.Value...)
 		case isStagedTrace(c):
-			leaveTrace(x, keyspace.ParseHead(c.Key))
+			leaveTrace(x, keyspace.ParseHead(c.Key), senderIn(c.Value))
 		case !(events{x}).unstage(c):
 			x.Tx.Put(c.Key, c.Value)
 		}

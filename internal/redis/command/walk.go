@@ -30,7 +30,7 @@ func flushStep(x *Request, args Args) error {
 		return err
 	}
 	for _, trace := range traces {
-		leaveTrace(x, trace)
+		leaveTrace(x, trace, 0)
 	}
 	if next == nil {
 		x.TidyCounts()

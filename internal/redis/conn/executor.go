@@ -101,10 +101,10 @@ func (p *pipeline) startBatches() {
 	p.submitCalls()
 }
 
-// startFirst starts only the command that is next to be answered.
+// startFirst starts only the command that is next to be answered, though its client may have closed.
 func (p *pipeline) startFirst() {
 	if ops := p.pick(p.ops.Front()); len(ops) > 0 {
-		p.start(ops[:1])
+		p.startRoaming(ops[:1], p.sight.roamsUnfenced) // the fence has other commands' tags too, which others may have used before it stood
 		p.tags.prune()
 		p.submitCalls()
 	}
@@ -204,6 +204,15 @@ func withinBytes(ops []*op, most int) []*op {
 
 // start runs some commands as a batch. It may leave a call in p.calls.
 func (p *pipeline) start(ops []*op) {
+	if p.fence != nil {
+		p.startRoaming(ops, p.sight.roaming(p.fence))
+	} else {
+		p.startRoaming(ops, p.sight.roamsUnfenced)
+	}
+}
+
+// startRoaming is start, with the txn.Request.Roams of the batch.
+func (p *pipeline) startRoaming(ops []*op, roams func(tags []uint64) error) {
 	b := p.newBatch()
 	b.ops = append(b.ops, ops...)
 	b.oneTag = leadingOnTag(ops) == len(ops)
@@ -227,11 +236,8 @@ func (p *pipeline) start(ops []*op) {
 		return
 	}
 	b.patience = p.patienceOf(first)
-	shared := txn.Request{Deadline: deadline, Patience: b.patience, Newcomer: p.isNewcomer(first), Roams: p.sight.roamsUnfenced}
+	shared := txn.Request{Deadline: deadline, Patience: b.patience, Newcomer: p.isNewcomer(first), Roams: roams}
 	shared.SmallReply = !p.mayBeWhole(first) || (!first.large && !p.shared.finishes(lightBytes))
-	if p.fence != nil {
-		shared.Roams = p.sight.roaming(p.fence)
-	}
 	if !b.oneTag {
 		b.requests = nil // since the stream keeps these
 	}

@@ -81,7 +81,9 @@ func (s *Shared) holdReadsOf(channel []byte) (lift func()) {
 	}
 	f := &fence{onlyPatientReads: true}
 	s.fences.raise(f, []uint64{cluster.Hash(channel)})
-	return func() { s.fences.lift(f) }
+	lift = func() { s.fences.lift(f) }
+	s.After(stallTime, lift) // or the channel's shard could keep reads from a shard that serves
+	return lift
 }
 
 func (fs *fences) lift(f *fence) {

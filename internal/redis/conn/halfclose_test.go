@@ -114,3 +114,24 @@ func TestALongPipelineIsServedThoughItsEndComesOnceItsFirstBatchHasBegun(t *test
 		w.finish()
 	})
 }
+
+// The script does not declare the key, but the command behind it does.
+func TestAClosedConnectionsFirstScriptDoesNotStrayOverALaterWrite(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed, Options{})
+			s, other := w.dial(), w.dial()
+			s.ask("ping")
+			s.pauseReader(true)
+			s.send("eval return(redis.call('set',ARGV[1],'old')) 1 count order", "set order older")
+			s.close()
+			other.ask("set order new")
+			s.pauseReader(false)
+			w.run(5 * time.Second)
+			if got := other.ask("get order"); got != "$new" {
+				t.Errorf("seed %d: the order is %s", seed, got)
+			}
+			w.finish()
+		})
+	}
+}

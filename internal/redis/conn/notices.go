@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/spotkv/spotkv/internal/redis/command"
 	"github.com/spotkv/spotkv/internal/redis/resp"
 )
@@ -23,29 +25,29 @@ const (
 	announcedFor = time.Minute
 	// wordWait is how long a volley waits to hear that the one like it was left, and wordPoll how often it looks.
 	wordWait, wordPoll = 250 * time.Millisecond, 5 * time.Millisecond
-	// noticesApart is the least time between two of a gateway's messages, each of which has up to mostNotices openings of each kind.
+	// noticesApart is the least time between two of a gateway's messages, each of which has up to mostNotices signatures of each kind.
 	noticesApart, mostNotices = 50 * time.Millisecond, 1024
 
 	noticeCommand = "_volleys"
 	digestBytes   = 8
 )
 
-// notices are the openings of volleys that the other gateways have yet to be told of. It is safe for concurrent use.
+// notices are the signatures of volleys that the other gateways have yet to be told of. It is safe for concurrent use.
 type notices struct {
 	mu                sync.Mutex
 	slow, left, ended []byte
 	sending           bool
 }
 
-// tellOthers adds an opening to one of those lists, and has them sent.
-func (s *Shared) tellOthers(list *[]byte, opening uint64) {
+// tellOthers adds a signature to one of those lists, and has them sent.
+func (s *Shared) tellOthers(list *[]byte, signature uint64) {
 	n := &s.notices
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if s.AskOthers == nil || len(*list) == mostNotices*digestBytes {
 		return
 	}
-	*list = binary.BigEndian.AppendUint64(*list, opening)
+	*list = binary.BigEndian.AppendUint64(*list, signature)
 	if !n.sending {
 		n.sending = true
 		s.After(0, s.sendNotices)
@@ -72,28 +74,28 @@ func (s *Shared) takeNotices(args command.Args) ([]byte, error) {
 		return nil, command.ErrSyntax
 	}
 	now := s.Mono()
-	for _, opening := range openingsIn(args[1]) {
-		s.announced.add(opening, sentToken{}, now, announcedFor)
+	for _, signature := range signaturesIn(args[1]) {
+		s.announced.add(signature, sentToken{}, now, announcedFor)
 	}
-	for _, opening := range openingsIn(args[2]) {
-		s.abandoned.add(opening, sentToken{}, now, resendTime)
+	for _, signature := range signaturesIn(args[2]) {
+		s.abandoned.add(signature, sentToken{}, now, resendTime)
 	}
-	for _, opening := range openingsIn(args[3]) {
-		s.announced.find(opening, now, true)
+	for _, signature := range signaturesIn(args[3]) {
+		s.announced.find(signature, now, true)
 	}
 	return resp.AppendInt(nil, 0), nil
 }
 
-func openingsIn(list []byte) (openings []uint64) {
+func signaturesIn(list []byte) (signatures []uint64) {
 	for ; len(list) >= digestBytes; list = list[digestBytes:] {
-		openings = append(openings, binary.BigEndian.Uint64(list))
+		signatures = append(signatures, binary.BigEndian.Uint64(list))
 	}
-	return openings
+	return signatures
 }
 
 // announce is for the end of each turn.
 func (v *volley) announce(p *pipeline) {
-	if !v.long || !v.exposed {
+	if v.signature == 0 || !v.exposed {
 		return
 	}
 	s := p.shared
@@ -102,7 +104,7 @@ func (v *volley) announce(p *pipeline) {
 		v.withdraw(s)
 	case !v.announced && p.company > 1 && p.now-v.began > s.WriteHold-watchEvery:
 		v.announced = true
-		s.tellOthers(&s.notices.slow, v.opening)
+		s.tellOthers(&s.notices.slow, v.signature)
 	}
 }
 
@@ -110,7 +112,7 @@ func (v *volley) announce(p *pipeline) {
 func (v *volley) withdraw(s *Shared) {
 	if v.announced {
 		v.announced = false
-		s.tellOthers(&s.notices.ended, v.opening)
+		s.tellOthers(&s.notices.ended, v.signature)
 	}
 }
 
@@ -119,19 +121,32 @@ func (v *volley) noteLeft(p *pipeline, life time.Duration) {
 	s := p.shared
 	s.abandoned.add(v.opening, sentToken{}, p.now, life)
 	if v.announced {
-		s.tellOthers(&s.notices.left, v.opening)
+		s.tellOthers(&s.notices.left, v.signature)
 	}
+}
+
+// sign takes the first command of a long volley, and reports whether the volley may be the resend of another gateway's.
+// The opening alone may be no more than the source of a script that many callers send.
+func (v *volley) sign(p *pipeline, first command.Args) bool {
+	const mostWords, endBytes = 64, 256
+	v.signature = v.opening
+	for _, word := range first[:min(len(first), mostWords)] {
+		v.signature = v.signature*spreading + xxhash.Sum64(word[max(len(word)-endBytes, 0):])
+	}
+	v.signature |= 1
+	v.wordDue = p.now + wordWait
+	s := p.shared
+	return !v.resent && (s.announced.find(v.signature, p.now, false) || s.abandoned.find(v.signature, p.now, false))
 }
 
 // awaitWord goes on with the first command of a volley that is like an announced one.
 func (c *session) awaitWord(then func()) {
 	p, v := c.pipe, &c.pipe.volley
-	v.resent = c.shared.abandoned.find(v.opening, p.now, false)
+	v.resent = c.shared.abandoned.find(v.signature, p.now, false)
 	if v.resent {
 		p.bans.addResent()
 	}
 	if v.resent || p.now >= v.wordDue || p.dismissed() {
-		v.wordDue = 0
 		then()
 		return
 	}

@@ -2,6 +2,7 @@ package conn
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -62,6 +63,42 @@ func TestAPipelineLikeASlowOneWhoseClientStillWaitsRuns(t *testing.T) {
 		began := w.Mono()
 		if second.ask(longPipeline()[:100]...); w.Mono()-began > w.way+wordWait/2 {
 			t.Errorf("once the slow one has ended, one like it still takes %v", w.Mono()-began)
+		}
+		w.finish()
+	})
+}
+
+func TestAnotherCallOfASlowPipelinesScriptIsNoResend(t *testing.T) {
+	script := "eval return(redis.call('incr',KEYS[1]))--" + strings.Repeat("x", openingBytes) + " 1 "
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		first, second := w.twoSlowGateways()
+		first.send(slices.Repeat([]string{script + "batch"}, 8000)...)
+		w.run(3 * time.Second)
+		first.close()
+		w.run(100 * ms)
+		if got := second.ask(script + "own"); got != "1" {
+			t.Errorf("it got %s", got)
+		}
+		w.finish()
+	})
+}
+
+func TestAHalfClosedPipelineThatWasServedMayBeSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		first, second := w.twoSlowGateways()
+		w.way = 100 * ms
+		first.reads = true
+		first.send(longPipeline()[:7000]...)
+		w.run(2200 * ms)
+		first.send(longPipeline()[7000:]...)
+		first.close()
+		w.runUntil(time.Minute, func() bool { return first.done })
+		for _, s := range []*socket{w.dial(), second} {
+			if got := s.ask(longPipeline()[:100]...); strings.HasPrefix(got, "-") || len(first.replies) != len(longPipeline()) {
+				t.Errorf("after %d replies, the next run got %s", len(first.replies), got)
+			}
 		}
 		w.finish()
 	})

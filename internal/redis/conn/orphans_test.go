@@ -150,7 +150,13 @@ func TestAnOrphanYieldsToLaterWritesOfItsJobThroughAnotherGateway(t *testing.T) 
 		{"rpush queue:a job", "rpush queue:a job;lpop queue:a 2", queued, "*[]"},
 		{"rpush queue:a job", "lrem queue:a 0 job", queued, "*[$old]"},
 		{"sadd queues a", "srem queues a", "smembers queues", "*[]"},
+		{"zadd schedule 1 old", "zremrangebyscore schedule 9 9", scheduled, "*[]"},
+		{"zadd schedule 1 old", "multi;zremrangebyrank schedule 0 0;set a 1;set b 1;set c 1;exec", scheduled, "*[]"},
+		{"rpush queue:a one job", "lrem queue:a 0 job", queued, "*[$old]"},
 		// Other jobs cost it nothing.
+		{"zadd schedule 1 job", "multi;zremrangebyscore schedule 9 9;set a 1;set b 1;set c 1;exec", scheduled, "*[$job $1]"},
+		{"zadd schedule 1 job", "zpopmin schedule", scheduled, "*[$job $1]"},
+		{"rpush queue:a job", "lrem queue:a 0 old", queued, "*[$job]"},
 		{"zadd schedule 1 job", "zadd schedule 2 next;zrem schedule old", scheduled, "*[$job $1 $next $2]"},
 		{"zadd schedule 1 job", "multi;zrem schedule old;set a 1;set b 1;set c 1;exec", scheduled, "*[$job $1]"},
 		{"rpush queue:a job", "rpush queue:a next;lpop queue:a", queued, "*[$next $job]"},
@@ -305,6 +311,41 @@ func TestACrowdOfOrphansLandsRightAfterItsStall(t *testing.T) {
 			began := w.Mono()
 			if jobs := w.dial().ask("zcard retry"); jobs != fmt.Sprint(c.clients*c.writes) || w.Mono()-began > time.Second {
 				t.Errorf("%+v: there are %s jobs after %v", c, jobs, w.Mono()-began)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestOrphansDoNotYieldToTheirOwnGatewaysWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.dial().ask("rpush queue:a tick")
+		w.refusals = 1
+		s := w.dial()
+		s.send("rpush queue:a tick", "rpush queue:a tick", "zadd retry 1 job", "zadd retry 2 job")
+		w.run(3 * time.Second)
+		s.close()
+		w.run(time.Second)
+		w.refusals = 0
+		if got := w.dial().ask("multi", "llen queue:a", "zscore retry job", "exec"); got != "*[3 $2]" {
+			t.Errorf("the queue's length and the score are %s", got)
+		}
+		w.finish()
+	})
+}
+
+func TestTheResendOfAnOrphanThatSetsAScoreRuns(t *testing.T) {
+	for sent, want := range map[string]string{"zadd retry 1 job": "0", "zadd retry incr 1 job": "-UNKNOWN"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.stall(4 * time.Second)
+			s := w.dial()
+			s.send(sent)
+			w.run(3 * time.Second)
+			s.close()
+			if got := w.dial().ask(sent); !strings.HasPrefix(got, want) {
+				t.Errorf("the resend of %q got %s", sent, got)
 			}
 			w.finish()
 		})

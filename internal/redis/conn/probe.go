@@ -120,6 +120,7 @@ func (p *pipeline) startAfterSign(at time.Duration) {
 		return
 	default:
 		p.half.aliveAt = at
+		p.volley.noteAlive(p)
 	}
 	p.startBatches()
 }

@@ -43,9 +43,13 @@ type volley struct {
 	answered []uint64
 	// resent means that it is taken for one that was left, and has yet to be answered.
 	resent bool
+	// mayBeLeft means that it is remembered only because its input has ended.
+	mayBeLeft bool
 	// long means that its opening has all of openingBytes, and announced that other gateways were told of it: see notices.go.
 	long, announced bool
-	// wordDue, unless it is zero, is how long it waits to hear whether it is the resend of another gateway's.
+	// signature is zero until a long one's first command has been taken, and then is a digest of that command too.
+	signature uint64
+	// wordDue is how long it waits to hear whether it is the resend of another gateway's.
 	wordDue time.Duration
 }
 
@@ -59,11 +63,8 @@ func (c *session) beginVolley(input []byte) {
 	v := &p.volley
 	v.long = len(first) == openingBytes
 	v.resent = c.shared.abandoned.find(opening, p.now, false)
-	switch {
-	case v.resent:
+	if v.resent {
 		p.bans.addResent()
-	case v.long && c.shared.announced.find(opening, p.now, false):
-		v.wordDue = p.now + wordWait
 	}
 }
 
@@ -98,13 +99,16 @@ func (v *volley) noteOutput(p *pipeline) {
 	if v.resent && !p.hungUp && p.caughtUp() {
 		v.resent = false
 		p.shared.abandoned.find(v.opening, p.now, true)
+		p.shared.abandoned.find(v.signature, p.now, v.signature != 0)
 	}
 }
 
 // submitUnlessResent is submit for the op of a client's command or transaction. A resend has the same identity.
 func (c *session) submitUnlessResent(o op, args, identity command.Args, then func()) {
 	p := c.pipe
-	repeatsHarm := o.write && !command.HasToken(args)
+	// If such a resend got UNKNOWN, Sidekiq would add the job once more, with that error in it.
+	addsOnce := c.addsJobs && command.AddsJobsOnce(args)
+	repeatsHarm := o.write && !addsOnce && !command.HasToken(args)
 	if !repeatsHarm || !c.patient {
 		p.volley.exposed = p.volley.exposed || repeatsHarm
 		c.submit(o, args, then)
@@ -155,7 +159,16 @@ func (c *session) submitIfUnused(first sentToken, resend op, args command.Args, 
 // noteEnd is for an end of the input that is taken for a half-close. If it is a timeout after all, the resend may come before the reset does.
 func (v *volley) noteEnd(p *pipeline) {
 	if p.now-v.began > stallTime && !p.caughtUp() {
-		v.noteLeft(p, resendTime)
+		v.mayBeLeft = true
+		p.shared.abandoned.add(v.opening, sentToken{}, p.now, resendTime)
+	}
+}
+
+// noteAlive is for when such a client has turned out to read on.
+func (v *volley) noteAlive(p *pipeline) {
+	if v.mayBeLeft {
+		v.mayBeLeft = false
+		p.shared.abandoned.find(v.opening, p.now, true)
 	}
 }
 

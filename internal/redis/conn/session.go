@@ -80,8 +80,9 @@ func (c *session) limits(begun bool) resp.Limits {
 func (c *session) take(args command.Args, err error, came time.Duration) {
 	c.words, c.counted = len(args), false
 	c.came, c.began = came, c.pipe.now
+	v := &c.pipe.volley
 	switch {
-	case err == nil && c.pipe.volley.wordDue != 0:
+	case err == nil && v.long && v.signature == 0 && v.sign(c.pipe, args):
 		c.awaitWord(func() { c.handle(args) })
 	case err == nil:
 		c.handle(args)

@@ -9,6 +9,8 @@ type Observer interface {
 	// KeyChanged is called once the key's row is written or deleted. The head's Record is the new one, and Stored is still the old one.
 	// The head is passed by value, or every head of every request would have to live on the heap.
 	KeyChanged(h Head)
+	// RemovesRanks is called before a sorted set loses its members from one rank up to another, whether or not changes are observed.
+	RemovesRanks(c *Collection, lo, hi int)
 }
 
 // isObserved reports whether anybody wants this request's changes.

@@ -134,6 +134,9 @@ func (c *Collection) unscore(name []byte) bool {
 
 // RemoveRanks removes a list's or sorted set's members from one rank up to another.
 func (c *Collection) RemoveRanks(lo, hi int) {
+	if lo < hi && c.Family == SortedSetKind && c.x.Observer != nil {
+		c.x.Observer.RemovesRanks(c, lo, hi)
+	}
 	switch {
 	case lo >= hi:
 		return

@@ -3,7 +3,6 @@ package pubsub
 import (
 	"bytes"
 	"container/list"
-	"errors"
 	"slices"
 	"time"
 
@@ -211,11 +210,6 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 	call.Tag, call.Done = f.Exchange, func(r router.Result) {
 		h.mu.Lock()
 		defer h.unlock()
-		if isRefusal(r.Err) {
-			for _, m := range f.joiners {
-				m.releaseKey()
-			}
-		}
 		if r.Err == nil && take(r.Body) {
 			end()
 			f.step()
@@ -227,12 +221,6 @@ func (f *feed) call(call router.Call, take func(reply []byte) bool, end func()) 
 		})
 	}
 	h.options.Submit(call)
-}
-
-// isRefusal reports whether a call has failed because its shard takes no writes for now. Such a shard takes no message either, and must go on serving reads.
-func isRefusal(err error) bool {
-	cause, routed := errors.AsType[*router.Error](err)
-	return routed && (cause.Parked || cause.Full)
 }
 
 func (f *feed) read() {
