@@ -201,7 +201,9 @@ func (m *manifest) append(e *edit) error {
 	return m.file.SyncData()
 }
 
-func (m *manifest) bloated() bool { return m.size > manifestGrowth*m.first+leastManifestBytes }
+func (m *manifest) mostBytes() int { return manifestGrowth*m.first + leastManifestBytes }
+
+func (m *manifest) bloated() bool { return m.size > m.mostBytes() }
 
 // position rises by one with each edit, from a random start.
 func (m *manifest) position() uint64 { return m.salt + m.seq }
@@ -220,6 +222,9 @@ func (m *manifest) rewrite(whole *edit) (err error) {
 		return err
 	}
 	m.first = m.size
+	// A drop frees space only once it is stored here, and on a full disk other writers take all that the reserve gives.
+	// So the manifest owns the room that it will grow into, if the disk has that much.
+	_ = m.file.Preallocate(0, int64(m.mostBytes()))
 	if m.name, err = entryOf(m.path, m.file); err != nil {
 		return err
 	}
