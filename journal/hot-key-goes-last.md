@@ -53,3 +53,25 @@ Another model read this, and did not take it for a proof. It holds only once the
 To abort safely in both, H would have to keep its rows from readers until somebody else had saved its vote. That is the lock which this design removes.
 
 So the choice is between these locks and the first row of the table: with no fault at all, a p99 of 3.4 s and 3.3% of transactions failed. The locks are of the few transactions in flight, and only while a shard has lost its majority. They stay.
+
+## Two attempts after release 0.10
+
+Both keep the hot shard last, so its lock never waits for a slower shard. Neither was kept.
+
+- [It always locks](hot-key-locks.patch). The gateway can then take the other tries back, and in the open test the other key is free.
+- [It locks unless two transactions are ahead in its queue](hot-key-locks-unless-queued.patch). That leaves the bug to keys that are overloaded.
+
+These are p99s in ms, of other pipelines and of those with a transaction. Each is one seed of the simulation, on code that has a better queue than the table above had. The main job is near a share of 0.2.
+
+| Load | Today | Always locks | Unless queued |
+|---|--:|--:|--:|
+| Uneven hosts, share 0.1 | 62; 87 | 60; 89 | not run |
+| Uneven hosts, share 0.2 | 59; 103 | 59; 98 | 60; 97 |
+| Quiet hosts, syncs of 5 ms, share 0.2 | 37; 63 | 40; 68 | 38; 67 |
+| Uneven hosts, share 0.4 | 68; 115 | 100; 326 | 120; 232 |
+| `TestTransactionsOnAHotKeyDoNotCollapseOnSlowDisks` | under 400 | 2,307, and 3% fail | under 400 |
+
+I had expected a lock to cost the main job much more than these 0 to 8%. But it has no headroom: at twice that rate the tail is up to three times as long, and beyond it transactions fail with no fault. A real cell's locks last longer than these.
+The second patch costs nearly as much, and keeps the bug just where most transactions are in flight.
+
+The reader also proposed that the hot shard run later requests on the prepared value, and only withhold their replies. That was not built. Those requests would wait as long as they do for a lock, and an abort would have to undo entries that are already in the log.

@@ -6,7 +6,7 @@
 
 **Cause.** Since `19472a2` a map is encoded in the order in which its keys were set.
 
-**Fix.** None is possible that keeps stored texts matching. Call the two scripts A and B. `19472a2` and `805eb72` have stored different texts for them. For each script to find its own member again,
+**Fix.** None is possible that keeps stored texts matching. Releases 0.9 and 0.10 have stored them in today's order, and their manuals promise it. Call the two scripts A and B. `19472a2` and `805eb72` have stored different texts for them. For each script to find its own member again,
 each must keep its text, and then B cannot find A's. Nor can A give both the text of `16adb7a` and that of `19472a2`, and a cluster may hold both.
 Choosing the order by a cluster's format, or by the release that founded it, does not escape this. A text is plain bytes, and reaches a new cluster by a restore, by `RESTORE` or by a client's `SADD`. Nothing marks it as encoded.
 

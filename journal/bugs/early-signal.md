@@ -14,4 +14,7 @@
 **What is left.** Go's runtime starts before any package. On a machine with a load of 70, `SIGHUP` still killed up to 2 ms after the start, and `SIGUSR1` was lost up to 6 ms after it.
 Under systemd the first costs a second, and the second waits out `TimeoutStopSec`. Neither loses data.
 
+No code of the program can close that gap. The runtime puts in its own handler for `SIGUSR1` before it runs any package, and that drops a signal for which nobody has asked yet.
+Only another entry point could block the signal sooner. That takes assembly for each processor and a flag of the linker, which `go build` and `go install` do not pass. It was not built.
+
 **Test.** `test/faults/stops/early_signal.py`. `first_instant_signal.py` shows what is left, and is expected to fail.

@@ -28,6 +28,9 @@
 
 **Test.** `publish_and_spublish_swap.py` holds. `TestOpenBugATagsPlainAndShardChannelSwapMessagesOfTwoConnections` and `one_tag_swaps_between_publishers.py` are expected to fail.
 
+**Why no subscriber can mend it.** Let its gateway pause while both messages are published. It then finds one in each exchange, whichever came first, and only two machines' clocks tell them apart.
+So an exact order needs one of the two writes to visit the other's shard. A `PUBLISH` then is a transaction across shards, and fails with either of them. The last way above limits that to tags with such a subscriber, and has not been built.
+
 ## Closed after 0.9
 
 **Two connections** have no order between a plain and a shard channel, and Valkey Cluster has none either (`two_kinds_swap_on_valkey.py`). That is now a stated difference.

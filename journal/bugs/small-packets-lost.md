@@ -7,6 +7,7 @@ That takes small writes, and then comes in about every second cluster. With valu
 
 **Cause.** By reading: pings and small entries pass, so the machine looks sound, and is sent copies that never end.
 
-**What was tried.** Nothing new. That page weighs five ways to detect such a path.
+**What was tried.** Nothing new. That page weighs five ways to detect such a path. A default of 576 bytes was weighed too: headers would then take 9% of every link, where they take 4%, and rescues need that rate.
+The likeliest fix is to dial again with small packets after a connection has timed out. It was not built: every pause and cut also ends connections so, and those would then keep their small packets for good.
 
 **Test.** `small_packets_lost.py` is expected to fail. It tries up to five clusters.

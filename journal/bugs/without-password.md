@@ -12,4 +12,7 @@
 
 **Cost.** A longer line before `AUTH` closes the connection. A flood of new connections can still displace one that has yet to send its password.
 
+**Why that stays.** Until it speaks, a slow client looks like the flood. With room for N and R new connections a second, they stay N/R seconds on average, whichever is closed. Closing the oldest gives each exactly that, so any other order gives some client less.
+To refuse new ones instead lets N silent connections keep everybody out. A share for each address would help if the flood comes from other addresses than the clients, which behind a load balancer it does not. That was not built.
+
 **Test.** `TestAnUnfinishedLineIsRefusedBeforeThePassword`, `TestStrangersGiveWayToNewConnections`, `TestResetGivesAStrangerNoMoreTime`, `TestIdleConnectionsKeepNoProbeOut`; `test/faults/access/without_password.py`.
