@@ -12,6 +12,7 @@
 
 **Cost.** Without the header, a `Preempt` that gives over 30 s is due early. A notice that is shorter than its kind's longest is still late by up to the difference, if the clocks are behind.
 
-No rule can mend that. A notice of 20 s on a clock that is 100 s behind reads exactly as one of two minutes on a right clock. To be in time for the first, a node would have to take every such notice as due at once, and so park shards that had two minutes to move.
+A notice of 20 s on a clock that is 100 s behind reads exactly as one of two minutes on a right clock. That proves only that a node must guess.
+Where no time daemon vouches for the clock, it could take the shortest notice of the kind. That would park some shards which had time to move, and has not been built.
 
 **Test.** `TestANoticeWithNoDateHeaderIsNoLongerThanTheCloudGives` and `TestADistantDateIsAHintWhereATimeDaemonRuns`. `TestOpenBugAShortNoticeWithNoDateHeaderIsHeededLate` shows what is left.
