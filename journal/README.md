@@ -23,6 +23,9 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [A copy of a disk never elects](copies-never-elect.md)
 - [Clones and their originals' last write: a fix that was taken back](clones-and-the-last-write.md)
 - [Recovering from a damaged copy](recovering-from-a-damaged-copy.md)
+- [A disk at a new address may be a clone](a-new-address-may-be-a-clone.md)
+- [Two losses that stay open](two-losses-that-stay-open.md)
+- [Why a cluster with all its writes can still wait](why-a-stop-can-wait.md)
 
 ## Waves and placement
 
@@ -72,12 +75,15 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Retry storms](retry-storms.md)
 - [Passing over machines that lag, and what else the slowest writes wait for](passing-over.md)
 - [How many nodes one request may cost](holders.md)
+- [Background work after a loss, on late hosts](background-work.md)
+- [One admission control](one-admission-control.md)
 
 ## Time
 
 - [The agreed time](agreed-time.md)
 - [TIME rises with each script](script-time.md)
 - [Running time](running-time.md)
+- [One TIME for a script on several shards](time-across-shards.md)
 
 ## Commands and transactions
 
@@ -104,6 +110,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Bitmaps, HyperLogLogs and SORT](bitmaps-counts-and-sort.md)
 - [Long pipelines by marks in the log, which were not kept](marks.md)
 - [The dip between rounds and trains, and the jam](the-dip.md)
+- [What a gateway cannot know](what-a-gateway-cannot-know.md)
 
 ## Storage
 
@@ -258,6 +265,7 @@ They say how things stood at the time. The [manual](../README.md#manual) says ho
 - [Cluster clients, places, and the libraries that prove them](cluster-port-and-libraries.md)
 - [Messages that overtake a subscription](unconfirmed-subscriptions.md)
 - [A stall costs no job](a-stall-costs-no-job.md)
+- [An orphan yields to later writes of its job](orphans-yield.md)
 
 ## Growth
 

@@ -36,6 +36,9 @@ A quiet machine of 32 cores, three runs of each build in turn. Other checks ran 
 | Stopped for 30% of the time: share of the time on several processors, % | 6, 5, 3, 23, 23, 5 | 0 in all six |
 | The same: µs an operation | 134, 111, 114, 107, 131, 110 | 123, 110, 116, 102, 113, 109 |
 | The same: p99, ms. Each run drew its own stops | 160, 170, 303, 242, 231, 117 | 193, 352, 565, 209, 414, 446 |
+| That looked like a cost, so it was run again with the same eight sets of stops | 291, 549, 128, 295, 193, 266, 250, 133 | 287, 541, 129, 291, 188, 270, 231, 133 |
+| Those, while the machine's own host also stole 11 to 34%: share on several processors, % | 5 to 62 | 0 in all eight |
+| The same: µs an operation | 123 to 145 | 110 to 124 |
 | `bench/peak`, 16 connections: thousands a second | 10.6, 11.4, 11.8 | 12.0, 12.3, 12.7 |
 | 64 | 25.5, 27.6, 27.4 | 27.5, 26.7, 29.9 |
 | 512 | 59.3, 63.2, 69.2 | 62.7, 64.8, 71.1 |

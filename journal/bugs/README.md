@@ -4,17 +4,18 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 
 ## Open
 
-- [Clones that nothing tells apart can cost a shard its last writes](../clones-and-the-last-write.md)
 - [With five spot pools, all anchors stay on one on-demand machine (open)](anchors-stay-on-one-machine.md)
 - [A dead machine that the cluster had forgotten blocked its pool (open in part)](autoscaler-and-forgotten-machines.md)
-- [Unshipped changes cost a shard its rescue](backlog-costs-a-rescue.md)
 - [Writes behind a failed one were applied (open)](behind-failed-write.md)
+- [Both regions took writes, in three corners](both-regions-open-in-corners.md)
+- [A bulk load on thin links collapsed (open in part)](bulk-load-collapses.md)
 - [Bulk loads of small commands on shared keys wait, and are refused in part (open)](bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady (open)](busy-processors.md)
+- [Celery's `get()` waited for ever if the channel's leader changed (open in part)](celerys-read-passes-its-subscription.md)
 - [`cell-storm` fails now and then (open)](cell-storm-fails-now-and-then.md)
 - [Django Channels loses messages when consumers end, as on a distant Valkey (open in part)](channels-loses-messages.md)
 - [A clean stop, a reboot and one lost voter need `recover`](clean-stop-then-loss.md)
-- [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
+- [Clones overwrote their originals' last writes](clones-overwrite-the-last-writes.md)
 - [A signal just after a start killed the process, or was lost (open)](early-signal.md)
 - [A hash's expired fields made reads slow (open)](expired-fields-cost.md)
 - [Expiry events waited for deletions, and for other shards (open)](expiry-events-wait.md)
@@ -22,17 +23,15 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An overloaded cell takes a live machine for dead now and then (open)](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed (open)](fence-and-lifting-cross.md)
 - [A filled node that has been replaced can keep its files (open)](filled-node-keeps-its-files.md)
-- [A flag of the source's service lifts the fence at a restart (open)](flag-lifts-the-fence.md)
+- [A flag of the source's service lifted the fence at a restart](flag-lifts-the-fence.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed (open)](forgotten-by-every-disk.md)
 - [A fleet with full disks could not be backed up beside transactions (open in part)](full-fleet-has-no-backup.md)
-- [After a gap, a lost region costs more than two seconds](gap-costs-a-region-more.md)
-- [The halt of two histories lapses (open)](halt-of-clones-lapses.md)
-- [Hot transactions through 256 gateways collapse on an overloaded machine (open)](hot-keys-on-a-starved-machine.md)
+- [After a gap, a lost region cost far more than two seconds](gap-costs-a-region-more.md)
+- [Hot transactions through 256 gateways collapsed on slow or busy nodes (open in part)](hot-keys-on-a-starved-machine.md)
 - [A starved leader of a hot shard called itself slow in a dip of its traffic (open)](hot-leader-called-slow.md)
 - [A large value crosses a thin link twice (open)](large-values-on-thin-links.md)
 - [A reboot of the last old node closed an upgrade's way back (open)](last-old-node-away.md)
 - [A learner that had its copy was dropped and added again (open)](learner-added-again.md)
-- [Several pairs of twins outbid each other without end (open)](many-twins-outbid-each-other.md)
 - [Under an overload of large writes, not every move ends within the notice (open)](moves-miss-notice.md)
 - [A new machine waits up to 18 s for its cell (open)](newcomer-waits-for-its-cell.md)
 - [A notice with no `Date` header was heeded late, or days early (open in part)](notice-without-a-date-header.md)
@@ -40,19 +39,24 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`DEL` fails while another program keeps filling the disks (open)](others-keep-filling.md)
 - [Thousands of shards on one core do not always park in time (open)](parking-late-on-one-core.md)
 - [phpredis turns errors into ordinary answers (open)](phpredis-hides-errors.md)
+- [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
+- [A rescue kept a source that would go before the copy ended](rescue-keeps-a-source-that-goes-first.md)
 - [Rescues that each take a third of the notice queue at one machine (open)](rescues-queue-at-one-machine.md)
 - [A restore to a time can have a later write without an earlier one](restore-orders-by-leaders-clocks.md)
 - [TIME went back between scripts (open)](script-time-goes-back.md)
 - [A shard stayed down with one hole in four replicas, and the fifth behind (open in part)](shared-hole-and-a-laggard.md)
+- [Three short pauses of a gateway stopped its workers for 74 s](short-pauses-add-up.md)
 - [A clean shutdown of every machine left all shards down (open in part)](shutdown-of-all.md)
 - [Slow commands in a pipeline were taken for stalls (open)](slow-commands-taken-for-stalls.md)
 - [Repairs stall behind a path that drops packets of under 1,280 bytes (open)](small-packets-lost.md)
 - [Standbys wait for a replacement that has already come (open)](standbys-await-an-early-replacement.md)
 - [With teams, repairs take longer and a wave moved five times its bytes (open in part)](teams-repair-slowly.md)
+- [An undo of a large key barred every later undo](undo-makes-its-own-gap.md)
 - [In a saturated cell some writes outlast their hold (open)](unknown-under-overload.md)
 - [Failing seeds that are not mended (open)](untraced-seeds.md)
 - [Images from before an upgrade had the true shards deleted (open in part)](verdict-on-the-true-shard.md)
-- [Waiters on several tags get a burst of jobs one by one (open in part)](waiters-across-tags-go-one-by-one.md)
+- [Waiters on several tags get a burst of jobs one by one](waiters-across-tags-go-one-by-one.md)
+- [Waiters on several tags swapped their jobs in a stall](waiters-swap-jobs-in-a-stall.md)
 - [Pipelines and transactions outlasted the hold, so clients counted twice (open)](writes-outlast-hold.md)
 
 ## Terms of the guarantees
@@ -77,6 +81,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The autoscaler ended machines that had been filled again](autoscaler-ends-filled-machines.md)
 - [The autoscaler did too much or too little when part of its world was broken](autoscaler-with-partial-knowledge.md)
 - [Transactions that waited for an unavailable shard kept a hot key from everyone](away-shard-blocks-hot-key.md)
+- [Unshipped changes cost a shard its rescue](backlog-costs-a-rescue.md)
 - [A large range could not be removed](backlog-removal.md)
 - [A backup said that the planner knew of no replica, when it had not answered](backup-blames-planner.md)
 - [A backup made a fleet full that had just been relieved](backup-fills-a-relieved-fleet.md)
@@ -91,6 +96,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Brief blips a minute apart emptied a sound machine](blips-empty-a-machine.md)
 - [A brief shortage at a merge ended the node with "a table is corrupt"](brief-shortage-exits.md)
 - [Archived files and expired credentials stopped backups](bucket-stops-backups.md)
+- [A bulk load on thin links blinded the planner (lessened)](bulk-load-blinds-the-planner.md)
 - [A BullMQ queue without a tag was refused on an overloaded machine](bullmq-refused-on-a-busy-machine.md)
 - [BullMQ runs finished jobs again after its gateway's pause](bullmq-reruns-after-a-pause.md)
 - [A busy cell collapsed, and stayed down](busy-cell-collapses.md)
@@ -102,6 +108,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A cell crept up on a jump of its clocks several times as fast as promised](ceilings-creep-together.md)
 - [Celery gets an earlier run's result](celery-gets-an-earlier-result.md)
 - [A gateway's SIGTERM in an outage ended Celery's workers](celery-quits-at-a-stopping-gateway.md)
+- [Celery ran a task twice if its queue had another name](celery-runs-tasks-twice.md)
 - [A cell that starts on fast clocks deletes live keys](cell-starts-on-fast-clocks.md)
 - [Celery's `get()` hung, since a message overtook its `SUBSCRIBE`](changes-of-subscriptions-queue.md)
 - [`PUBSUB CHANNELS` failed at 360 kB of names with one tag](channels-of-one-tag-unlisted.md)
@@ -115,8 +122,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Clocks that jumped ahead together deleted live keys](clocks-jump-together.md)
 - [A client that had closed took a job](closed-client-takes-a-job.md)
 - [A closed pipeline's scripts overwrote a later write of an undeclared key](closed-pipeline-of-scripts-lands-late.md)
+- [A closed connection's first script overwrote a later write](closed-script-strays-over-a-later-write.md)
 - [A closed connection's script overwrote a confirmed write](closed-script-uses-a-read-key.md)
 - [A closed connection's write overwrote a later script's](closed-write-overtakes-a-script.md)
+- [A closed connection's write overwrote a later script](closed-write-passes-a-later-script.md)
 - [redis-py could not `publish()` on the cluster port](cluster-publish-refused.md)
 - [`EVALSHA` waited 4 s for another shard](cold-script-waits.md)
 - [`import --from` dropped white space beside a comma in a file's name](comma-in-file-name.md)
@@ -129,9 +138,12 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A rescue waited behind a copy that could never be installed](copy-for-an-earlier-replica.md)
 - [A copy from a busy leader missed its deadline](copy-from-busy-leader.md)
 - [The only new copy crashed, and lacked the writes that were confirmed during its fetch](copy-lacks-the-writes-of-its-fetch.md)
+- [A copy of a whole cell corrupts the original when the two meet](copy-of-a-whole-cell.md)
+- [A process that crashed did not end while its log's pipe was full](crash-hangs-on-a-full-log.md)
 - [A planner in a crash loop replaced no lost machine](crash-looping-planner.md)
 - [A chain that was cut short replaced the good certificate](cut-chain-replaces-the-certificate.md)
 - [After a gateway's network was cut, workers waited for good](cut-gateway-leaves-workers-hanging.md)
+- [A shipper that had lost the cluster kept its spare out](cut-off-shipper-keeps-its-spare-out.md)
 - [A survivor that was cut off says falsely that no saved write is missing](cut-off-voter-vouches.md)
 - [A cut-over passed over servers that did not answer](cut-over-passes-silent-servers.md)
 - [A cut-over brought back a large hash's expired fields](cut-over-revives-expired-fields.md)
@@ -158,6 +170,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The documents contradicted each other in 15 places](documents-contradict.md)
 - [A doomed member kept a lasting machine out of its pool](doomed-member-bars-its-pool.md)
 - [The repeat of a MULTI whose token was in doubt got a plain ERR](doubted-multi-says-bad-row.md)
+- [One shard that was down kept all later writes out of a restore](down-shard-cuts-a-restore-short.md)
+- [Writes to a shard that was down held up a connection's other commands](down-shard-slows-a-shared-connection.md)
 - [`drain` called a machine empty while it voted](drain-ends-early.md)
 - [A drain called a machine empty that held another history's copies](drain-misses-kept-copies.md)
 - [A draw from a large set or hash across tags fetched most of it](draws-across-tags.md)
@@ -198,12 +212,14 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The follower copied stray keys, waited on a dead link, and ended at a large key](follower-strays-stalls-and-stops.md)
 - [The follower left its source for a stranger, an old master or another cluster](follower-takes-another-server.md)
 - [The last voter trimmed the log that its spare copy needed](follower-trims-the-spares-log.md)
+- [A backup of a cluster that follows had halves of transactions](followers-backup-has-half-a-transaction.md)
 - [Images of a cell elect although their live seed answers](forgotten-images-ignore-their-seed.md)
 - [A faultless upgrade refused MGET and DEL when the format rose](format-rise-refuses.md)
 - [A cell that had been drained got no shards back](former-guest-stays-draining.md)
 - [A former self still wins once its first revival has left the list](former-self-outlasts-its-revivals.md)
 - [A revived shard that splits, or changes its members, beats the true one](former-self-wins.md)
 - [Founded cells did not help each other with growth off, or with different times](founded-cells-do-not-help.md)
+- [Four leads in the feed's tools](four-leads-in-the-feeds-tools.md)
 - [Four seeds of `ce999f9` that failed and had not been traced](four-untraced-seeds.md)
 - [An idle machine with a full disk blocked `recover` once](full-bystander-blocks-recover.md)
 - [A full fleet stayed full after the keys that filled it were deleted](full-fleet-stays-full.md)
@@ -226,6 +242,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [In an upgrade from 0.9, half of a `MULTI` applied again](half-a-multi-again.md)
 - [In an upgrade from 0.7, a MULTI applied without its XADD](half-a-multi-in-an-upgrade.md)
 - [Ending the input refused a whole pipeline](half-close-drops-writes.md)
+- [The halt of two histories lapsed](halt-of-clones-lapses.md)
 - [A request that killed its leader went on to kill a majority](harmful-request-ends-a-third.md)
 - [A write that lost two nodes in turn got `UNKNOWN` before its deadline](harmful-unknown-early.md)
 - [A machine that waited for its cell blamed its seeds, and never joined if they went](held-machine-is-told-nothing.md)
@@ -240,6 +257,8 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The only voter that could win waited for its team without end](hub-waits-for-the-team.md)
 - [A shard had no leader, though a voter reached a majority](hub-with-short-log.md)
 - [A disk that hung under its tables was never called ailing](hung-table-writes.md)
+- [An idle cell on late hosts was called overloaded](idle-cell-called-overloaded.md)
+- [After a silent loss, idle shards' elections crowded out those that requests waited for](idle-elections-crowd-out-requests.md)
 - [Commands across tags did not know that the feed was on, or that the cluster was shut](image-lacks-the-shards-settings.md)
 - [Import refused files of the newest Redis and Valkey](import-newer-servers.md)
 - [A replica's AOF base was imported as whole](import-replica-base.md)
@@ -248,6 +267,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [An intersection with a large set of another shard was never served](intersection-of-a-large-set.md)
 - [Backups and restores that spanned `recover` exited with 0, with keys missing](jobs-across-a-recovery.md)
 - [A brief jump of the clocks withdrew a notice for good](jump-ends-a-notice.md)
+- [After a jump in traffic, requests were kept until they failed](jump-keeps-requests-until-they-fail.md)
 - [A `keep` restore made a running `overwrite` skip its keys](keep-overtakes-overwrite.md)
 - [A killed client's writes applied after `CLIENT KILL` had replied](killed-client-goes-on.md)
 - [A shard parked on two voters without a tie-breaker](lagging-tie-breaker.md)
@@ -284,6 +304,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [No log told of a notice, a loss or a drain](losses-unlogged.md)
 - [`recover` had no names for a cell that was lost just after its founding](lost-cell-loses-its-names.md)
 - [A damaged end of the manifest brought back an older replica, which voted](manifest-forgets-install.md)
+- [Several pairs of twins outbid each other without end](many-twins-outbid-each-other.md)
 - [A pattern or key that is not UTF-8 was misread](match-binary-pattern.md)
 - [A mend that spanned a split changed the child's rows](mend-across-a-split.md)
 - [An MGET across shards gave nil for a key that existed](mget-misses-a-deletion.md)
@@ -338,6 +359,9 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The last writes died if a shard's only new copy crashed while it caught up](only-new-copy-crashes.md)
 - [After an orderly stop, shards with a majority stayed down](orderly-stop-then-zone.md)
 - [An original and its admitted copy both stay for ever](original-outbids-for-ever.md)
+- [One push that timed out stopped a queue's reads and pops for a minute](orphan-blocks-a-shard-that-serves.md)
+- [A write that Sidekiq had given up replaced a later one](orphan-replaces-a-later-write.md)
+- [A stall of 4 s jammed a Sidekiq queue for good, and lost its jobs](orphans-jam-their-queue.md)
 - [`DEL` failed when another program had filled the disks](others-fill-every-disk.md)
 - [After an outage, `PUBLISH` and `PUBSUB` miscounted subscribers](outage-counts-no-subscriber.md)
 - [In an outage the machines with the last copies were shown as empty](outage-looks-empty.md)
@@ -360,6 +384,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [One cut link to the planner ended repair](planner-link-cut.md)
 - [A read returned part of another key's value](poll-answer-overwritten.md)
 - [A pop that shared a call with an ordinary write lost its job](pop-behind-a-failed-write.md)
+- [On a full fleet, one crash hung a worker for good](pop-in-doubt-on-a-full-fleet.md)
 - [Many steps on a large collection across tags took a round for each row](pops-across-tags.md)
 - [A stall lost the jobs of plain workers, and of Sidekiq and Celery](pops-lose-jobs-in-a-stall.md)
 - [Readers went on in another history of the feed](position-names-no-history.md)
@@ -370,7 +395,6 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Pruning deleted strangers' folders, and running backups](prune-deletes-what-is-not-its-own.md)
 - [`prune` kept only a backup that lacked a file](prune-keeps-a-damaged-backup.md)
 - [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
-- [Messages of one tag swap between `PUBLISH` and `SPUBLISH`](publish-and-spublish-swap.md)
 - [A queued `EVALSHA` was checked again as an `EVAL`](queued-evalsha-is-checked-as-eval.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [After a move out, READONLY said that the cluster follows another server](readonly-blames-a-follow.md)
@@ -392,6 +416,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [redis-py applied a transaction twice at the settings of the manual](redis-py-transaction-twice.md)
 - [A gateway refused a write to a shard that had been rebuilt](refused-by-an-old-route.md)
 - [A worker's refused write landed behind the next](refused-write-lands-behind-the-next.md)
+- [A leader that refused every request was called healthy](refusing-leader-called-healthy.md)
 - [A reload of the users ended a gateway with one script twice in an open MULTI](reload-in-a-multi-ends-gateway.md)
 - [A renamed key's line had no value, or an expiry that the key lacked](renamed-key-has-no-value.md)
 - [The last nodes to stop moved shards into one zone](repairs-while-a-cell-stops.md)
@@ -401,11 +426,13 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [After a pool is replaced, a fifth copy waited two minutes for a zone](replacement-waits-for-a-zone.md)
 - [A learner that had nearly caught up was told to fetch the shard again](replay-given-up-for-a-slow-copy.md)
 - [Large replies passed a gateway's limit on memory](replies-find-the-same-room.md)
+- [Reports counted unlike things as one](reports-join-unlike-things.md)
 - [A transaction gave way twice between two equally hot keys](requests-give-way-twice.md)
 - [A rescue crawled on a path whose delay came and went](rescue-crawls-through-jitter.md)
 - [A rescue that was nearly done was given up for a copy that had just begun](rescue-given-up.md)
 - [Shards died or stayed parked beside idle machines of another cell](rescues-stop-at-the-border.md)
 - [Sidekiq 8 lost a job when its resend got `UNKNOWN`](resend-of-an-unapplied-write.md)
+- [A long pipeline counted twice through two gateways, with no fault](resend-through-another-gateway.md)
 - [The gateway misses some resent pipelines, and refuses some new ones](resends-are-misjudged.md)
 - [Resends counted twice in a crowd, or behind an ordinary write](resends-that-were-forgotten.md)
 - [A write that a library sends again applied twice, and nothing could prevent it](resent-write-applies-twice.md)
@@ -416,6 +443,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A restore of over seven days ended by saying that the cluster was flushed](restore-outlasts-seals.md)
 - [A restore parted tokens from their keys](restore-parts-tokens-from-keys.md)
 - [A restore made a worker lose its job](restore-takes-a-workers-job.md)
+- [A stream's consumer was never idle after a restore to a time](restored-consumer-is-never-idle.md)
 - [A backup that was begun or resumed after `recover` was called whole](resume-after-recover-is-whole.md)
 - [`--resume` never began again beside a dead voter](resume-beside-a-dead-voter.md)
 - [`backup --resume` passed off an older backup, or kept a short file](resume-trusts-the-place.md)
@@ -424,6 +452,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Connections outlasted their rights](revoked-user-stays.md)
 - [A few thousand small changes were refused as 24 MiB written](rewrites-count-as-written.md)
 - [A deleted secret went on reading data](rotated-secret-copy.md)
+- [A rescue that began as a routine copy did not resume](routine-fetch-does-not-resume.md)
 - [A new cell stayed in two halves](rows-with-one-stamp.md)
 - [No backup could be written to an S3 directory bucket](s3-directory-bucket.md)
 - [No backup or restore worked with an HTTPS server that prefers HTTP/2](s3-http2.md)
@@ -440,6 +469,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A script across cells went by the wrong cell's time](script-takes-another-cells-time.md)
 - [`TIME` fell by 1.8 s in a script on two shards](script-time-across-shards-after-a-step.md)
 - [A script on two shards got a TIME that another script had](script-time-across-shards.md)
+- [`TIME` repeated or fell between scripts of one shard](script-time-repeats-without-a-common-key.md)
 - [A script's `TIME` could repeat after a change of leader](script-time-repeats.md)
 - [Locks that ended some seconds after a script's `TIME` vanished when the clocks were mended](script-time-while-clocks-back.md)
 - [The scrub took away a backup's pace](scrub-stalls-backups.md)
@@ -471,6 +501,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A machine that missed one order was shunned for ever](shunned-after-one-order.md)
 - [`SIGTERM` from a loop left shards that needed every last machine](shutdown-in-a-loop.md)
 - [Sidekiq 8 lost the jobs that failed during a stall of 10 s](sidekiq-loses-retries.md)
+- [A stall of 4 s put each of Sidekiq's failed jobs in `retry` twice](sidekiq-retries-twice.md)
 - [A zero in a script had the wrong sign](sign-of-zero.md)
 - [`SIGTERM` near a notice's deadline was withdrawn with the notice](sigterm-after-a-notice.md)
 - [In an outage the silent machines were shown as empty](silent-machines-look-empty.md)
@@ -480,8 +511,10 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A few slow clients made a gateway refuse the others](slow-clients.md)
 - [In a slow drought no standby was rebuilt](slow-drought.md)
 - [A gateway took a minute to stop](slow-gateway-stop.md)
+- [Starved hosts spent half of the standbys](slow-machines-spend-the-standbys.md)
 - [A parcel whose step took over a second was tried for ever](slow-parcel-stops-events.md)
 - [A slow prepare kept a sound shard's key locked for a whole hold](slow-prepare-keeps-lock.md)
+- [A script of 100 ms deposed healthy leaders](slow-script-deposes-its-leader.md)
 - [Cold reads or the sweep made sound machines ailing](slow-work-taken-for-a-hung-disk.md)
 - [`SLOWLOG` showed other clients' values](slowlog-shows-values.md)
 - [socket.io loses and swaps events](socket-io-loses-order.md)
@@ -496,6 +529,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A standby in a lost voter's pool kept its shard on four voters](standby-in-a-lost-voters-pool.md)
 - [A half-built standby started again when it was called up](standby-starts-again.md)
 - [A machine that missed `standbys on` or `off` undid it](standbys-undone.md)
+- [A starved gateway stayed on one processor, and a paused one took them all](starved-process-keeps-one-processor.md)
 - [The status blames silent machines when a voter is missing from an old disk](status-blames-silent-machines.md)
 - [The status counted shards as unavailable while the planner changed](status-during-a-change-of-planner.md)
 - [A shard was lost in a wave while its only staying voter was fetching a copy](staying-voter-still-fetching.md)
@@ -520,6 +554,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Three small differences from Valkey](three-differences-from-valkey.md)
 - [Three failing seeds of `92107043`, and seven that cannot be replayed](three-failing-seeds.md)
 - [After a start on fast clocks, a script's `TIME` is ahead](time-after-a-fast-start.md)
+- [One shard of the full fleet stalled for 15 to 17 s](timers-from-a-pause-stall-a-shard.md)
 - [`INCRBYFLOAT` differed from Valkey at the ends of its range](tiny-increments.md)
 - [A long title in a password file was a password](title-is-a-password.md)
 - [A close over TLS went unseen, and its pipeline overwrote a later write](tls-close-goes-unseen.md)
@@ -544,7 +579,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A restore took a failed, torn backup for whole](unconfirmed-backup-restores.md)
 - [An unconfirmed train failed the rounds before it](unconfirmed-train-failed-earlier-rounds.md)
 - [A backup replaced the last copy of a shard](undecided-copy-replaced.md)
-- [An undo of a large key barred every later undo](undo-makes-its-own-gap.md)
+- [A shard held its writes for seconds despite notice, until a copy had ended](understated-pledge-holds-writes.md)
 - [A cell waited for ever for children that a recovery had undone](undone-child-in-another-cell.md)
 - [Writes died beside an absent anchor and a copy that never ended](unfinished-copy-stands-for-a-voter.md)
 - [Tokens outlasted their keys after an unfinished restore or an overwriting import](unfinished-restore-keeps-tokens.md)
@@ -568,6 +603,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [The manual's restart loop failed with its own AWS settings](wait-by-host.md)
 - [`wait --machine` succeeded for a node that kept crashing](wait-misses-restarts.md)
 - [A later waiter took the first one's job, and `XREAD +` skipped entries](waiters-out-of-turn.md)
+- [Clients that waited for their replies were refused by the million](waiting-clients-refused.md)
 - [Commands that waited through an outage outlasted their rights](waiting-commands-outlast-their-rights.md)
 - [BullMQ's finished jobs ran twice after a stall](waiting-commands-refused-for-memory.md)
 - [One waiting worker kept a list's other waiters asleep](waiting-worker-blocks-its-line.md)
@@ -583,6 +619,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [After a power loss, shards waited for good for the former nodes of one wiped machine](wiped-machine-ends-no-wait.md)
 - [Connections without a password stopped those with one](without-password.md)
 - [`CLIENT KILL` missed most gateways, and reported success](woken-planner-omits-gateways.md)
+- [A voter that woke alone served expired sessions](woken-voter-serves-expired-keys.md)
 - [Scripts within the limits never succeeded](work-within-limits-never-succeeds.md)
 - [A backlog behind a worker's waiting write wedged its tag](workers-backlog-wedges-its-tag.md)
 - [A large `MULTI` on a worker's connection was tried for ever](workers-multi-never-ends.md)

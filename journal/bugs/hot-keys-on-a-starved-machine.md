@@ -29,6 +29,14 @@ A train that has waited for long also stops renewing its marks in shards where i
 
 On real processes the leader's two rules alone served 0.6 a second. Keeping the place made that 68 of a capacity of 310, and not blaming 87 of 263. Those were single runs at a load of about 100.
 On four quiet cores, in turn: 74, 30 and 32 before, and 112 and 167 after, of capacities of 320 to 380.
+The final code, in turn with the old, while the host stole from a third to nothing. Each figure is orders served a second, of that run's capacity:
+
+| | Before | After |
+|---|---|---|
+| Four cores for all 262 processes | 6 of 42, 6 of 193, 31 of 353 | 45 of 116, 83 of 278, 147 of 408 |
+| Eight cores | 50 of 53, 214 of 164, 451 of 421 | 297 of 142, 772 of 315, 1,652 of 521 |
+
+So on four cores it serves a third of the capacity, and not the half that was the aim.
 
 **Wrong guesses.**
 

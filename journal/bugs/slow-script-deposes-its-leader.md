@@ -11,4 +11,4 @@ So the leader missed the roll call. A script of over half a second could also ha
 
 **Cost.** Such a job may wait for a garbage collection to end.
 
-**Test.** `TestLongWorkBeginsOnlyOnManyProcessors`. The script had 0, 0, 1, 0 and 1 takeovers, against 11, 7, 8 and 7. The two that remain are not traced.
+**Test.** `TestLongWorkBeginsOnlyOnManyProcessors`. The script had 0 or 1 takeovers in each of eight runs, against 7 to 11 in seven. Those that remain are not the governor's: with `--fixed-processors` six runs had 0 to 2. They are not traced.

@@ -115,11 +115,17 @@ func TestAnnouncedWorkWidensAnIdleProcess(t *testing.T) {
 
 func TestALoadJustTooLargeForOneProcessorIsSeldomTriedOnIt(t *testing.T) {
 	var p process
-	tries := 0
+	tries, narrow := 0, time.Duration(0)
 	for p.now.at < time.Minute {
 		if was := p.wide; !p.run(1, sampleTime) && was {
 			tries++
 		}
+		if !p.wide {
+			narrow += sampleTime
+		}
+	}
+	if narrow > time.Minute/50 {
+		t.Errorf("it had one processor for %v of a minute", narrow)
 	}
 	if tries < 2 || tries > maxDoublings+int(time.Minute/(calmTime<<maxDoublings)) {
 		t.Fatalf("%d tries in a minute", tries)
