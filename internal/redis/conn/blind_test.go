@@ -164,6 +164,20 @@ func TestWithoutMemoryAWriteIsRefusedIfTheReserveStandsStill(t *testing.T) {
 	})
 }
 
+func TestWithoutMemoryAWriteWaitsForAsLongAsTheReserveMoves(t *testing.T) {
+	play(t, func(t *testing.T, w *world, s *socket) {
+		w.starve(s, "key")
+		s.hand("del key\r\n")
+		for range 2 * ClientTimeout / time.Second {
+			w.shared.reserve.moved.Store(int64(w.Mono()))
+			w.run(time.Second)
+		}
+		if len(s.partial) > 0 || len(s.replies) > 0 || w.sent("del") > 0 {
+			t.Errorf("got %q and %v, or the write has started", s.partial, s.replies)
+		}
+	})
+}
+
 func TestABlindConnectionKeepsTheEndOfAReplyForItsNextProbe(t *testing.T) {
 	play(t, func(t *testing.T, w *world, s *socket) {
 		w.starve(s, "key")

@@ -57,6 +57,7 @@ func (p *pipeline) leavePlace() {
 }
 
 // seekRoom is for a probe that had none. It reports whether the wait is over: there is room for another, or the first command has been refused.
+// That is only if the reserve stands still. While others get through it, the connection is just slowed.
 func (p *pipeline) seekRoom() bool {
 	s, pl := p.shared, &p.in.place
 	switch began := p.probe.began; {
@@ -70,7 +71,7 @@ func (p *pipeline) seekRoom() bool {
 		s.reserve.moved.Store(int64(p.now))
 		pl.taken, pl.wanted = true, true
 		return true
-	case p.retries.leadsPatiently(), p.now-max(began, time.Duration(s.reserve.moved.Load())) <= s.WriteHold && p.now-began <= ClientTimeout:
+	case p.retries.leadsPatiently(), p.now-max(began, time.Duration(s.reserve.moved.Load())) <= s.WriteHold:
 		p.probe.due = p.now + roomCheck
 		return false
 	}
