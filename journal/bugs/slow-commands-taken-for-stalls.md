@@ -21,3 +21,7 @@ So that, like undoing `6637f75`, would let a client that resends count twice aft
 **Test.** `TestAPipelineOfBulkCommandsIsServedWhole`; `test/faults/pipelines/slow_commands_in_a_pipeline.py`. `TestOpenBugSlowScriptsInAPipelineAreTakenForStalls` shows what is left.
 
 **Later.** A library's name [no longer changes anything](../patience-is-a-setting.md). Every client has the rule that go-redis had, and the name `patient` lifts it (`TestSlowScriptsAreServedToAPatientClient`).
+
+**Later still.** On a busy node a command takes three times as long as its leader works on it, which again looked like a stall. The next command then left with too little of its hold.
+Behind a stall, a command now also gets four times the work of the last batch (`TestSlowCommandsOnBusyNodesGetTheTimeThatTheLastNeeded`). So a stall beside slow commands can outlast a client's 3 s by that much.
+With `MEMBERS=100000` the check still failed in one pipeline of six, as it did without the change. That failure was not traced.

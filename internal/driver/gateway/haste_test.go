@@ -245,3 +245,28 @@ func TestSlowScriptsAreServedToAPatientClient(t *testing.T) {
 		p.expect(slices.Repeat([]string{"1"}, 6*runOps)...)
 	})
 }
+
+// A busy node takes twice as long to save a command as to work it out, so that each looks like a stall.
+func TestSlowCommandsOnBusyNodesGetTheTimeThatTheLastNeeded(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const each = 1400 * time.Millisecond
+		backend := working(each)
+		work := backend.Intercept
+		backend.Intercept = func(call router.Call, apply applyFunc) router.Result {
+			result := work(call, apply)
+			result.Worked = each / 3
+			return result
+		}
+		dial, stop := servePipesOver(t, backend, Options{WriteHold: DefaultWriteHold})
+		defer stop()
+		p := dial()
+		time.Sleep(time.Second)
+		scripts := slices.Repeat([]string{"eval return(1) 1 k", "hello 3", "eval return(1) 1 k", "hello 2"}, 3) // each in a call of its own
+		p.send(scripts...)
+		for i := range scripts {
+			if err := p.read().Err(); err != nil {
+				t.Errorf("command %d got %v", i, err)
+			}
+		}
+	})
+}

@@ -15,6 +15,10 @@ const firstGrace, leastGrace = 250 * time.Millisecond, firstGrace / 4
 // stallTime is how long a batch may take without leaving the next too little of a client's patience for a whole hold.
 const stallTime = 400 * time.Millisecond
 
+// Behind a stall, a command also gets workMargin times as long as the shards worked on the last batch. It is
+// likely to be as much work, which a busy node takes several times as long to save. With less it would end as UNKNOWN.
+const workMargin = 4
+
 // haste is what keeps a connection's commands to their deadlines. Its times may be zero.
 type haste struct {
 	// failedAt is when a batch last failed after a long wait.
@@ -22,6 +26,8 @@ type haste struct {
 	grace    time.Duration
 	// stalledAt is when a stall last ended.
 	stalledAt time.Duration
+	// worked is how long the shards worked on the last batch.
+	worked time.Duration
 	// writing means that a write has come since no command was unanswered. If a read then outlasted its client, that write would be sent again.
 	writing bool
 }
@@ -56,7 +62,7 @@ func (p *pipeline) deadlineInTurn(o *op, write bool) time.Duration {
 	case o.queued < p.haste.failedAt:
 		at = max(o.deadline, p.now+p.haste.grace)
 	case o.queued < p.haste.stalledAt && p.now < o.deadline+firstGrace: // any later, haste could not keep a client from timing out
-		at = max(o.deadline, p.now+firstGrace)
+		at = max(o.deadline, min(at, p.now+firstGrace+workMargin*p.haste.worked))
 	}
 	// UNKNOWN must not come before a write's deadline, also from a gateway that stops.
 	if stop := time.Duration(p.shared.failsAt.Load()); stop != 0 && write {
@@ -68,6 +74,10 @@ func (p *pipeline) deadlineInTurn(o *op, write bool) time.Duration {
 // note takes in how long a batch has taken, and whether it has failed a command.
 func (h *haste) note(p *pipeline, b *batch, failed bool) {
 	took := p.now - b.began
+	h.worked = 0
+	if took >= stallTime && len(b.requests) > 0 { // or it has not used its stream
+		h.worked = b.stream.Worked()
+	}
 	switch {
 	case !failed:
 	case b.ops[0].queued < h.failedAt && took >= h.grace/2:
