@@ -82,6 +82,11 @@ were refused after 0.7 s. So pipelines whose callers all wait keep the old quart
 | `overload.py 16` | 13,700, 41%, 161; 11,900, 79%, 522 | 21,500, 100%, 0 |
 | `storm.py`, on two cores: capacity, goodput | 23,800, 89% | 20,200, 86% |
 
+At the end, `fleet_in_small`, `idle_cell_called_overloaded` and `traffic_jump_fails_requests` each held in three runs of three, with no failed request. `fleet_in_small` refused 27, 1 and 1 of 56,723.
+`overload_reads` served 22,800 a second in turn with 0.9's 18,500. A prototype served 28,800 just after them, and that gap is not traced.
+
+One hot key through starved gateways had collapsed in the simulation. On real processes it did not, even at 0.10: `hot_key_through_starved_gateways` kept 93% of its peak there, with 1,201 errors, and 98% now, with 192.
+
 ## What is left
 
 - `cell-overload.yaml` still has hundreds of `UNKNOWN`, mostly on the shard of its hottest key. Those writes wait at their leader, behind locks, where no round trip shows it.
