@@ -38,7 +38,31 @@ While any machine that answers has a notice there is no limit, since no pace may
 | 3,400 replicas a node | 4, 0 (two seeds) | 0, 0, 0 | 583, 365, 388 |
 | 5,100 | 941, 0 (two seeds) | 0, 0, 0 | 1,331, 1,221, 1,185 |
 
+## Time to heal
+
+These had 12,000 shards, beside a full run of CI on the machine's other processors. Each cell has seeds 1 and 2.
+
+| | Release 0.10 | Now |
+|---|--:|--:|
+| Failed | 4, 6 | **5**, 0 |
+| Every shard led again, s | 5.0, 4.9 | 9.4, 2.1 |
+| 95% healthy again, s | 15.5, 16.2 | 17.4, 14.9 |
+
+## What is left
+
+**With 5,100 replicas a node, seed 1 still fails now and then** (`silent_loss_on_denser_nodes`). One of its survivors has only two fifths of its time. What was kept failed 1 of 5 runs of that seed, with 5 errors.
+Three more remedies were tried beside CI, and none was kept. [The patch](background-work.patch) has them.
+
+| Remedy | Runs that failed | Errors in those |
+|---|--:|--:|
+| A leaderless voter declines roll calls only once its leader's term has ended | 1 of 3 | 194 |
+| Stand-ins get their least batch only once a second | 3 of 5 | 5, 2, 6 |
+| An idle shard's first pre-vote passes the window too | 3 of 6 | 115, 7, 4 |
+
+So the rate on a crowded machine may be well over one in five. In the bad runs roll calls go on for seconds and bring no takeover, and in two of them the cell took a live machine for dead.
+My guess, which was not traced, is the starved survivor. The loss leaves many shards three voters, so all their work needs it. But the allowance goes by round trips that leave out machines which are slow. To count those would let one slow machine hold back every repair.
+
 ## What I guessed wrong
 
-- **That a slower pace would cost time to heal.** Leaders came back sooner, since fewer campaigns were repeated and fewer live machines were taken for dead.
+- **That a slower pace would cost much time to heal.** In most runs leaders came back sooner, and the shards were healthy about as soon.
 - **That the pace was the main cause.** The queue of pre-votes was.

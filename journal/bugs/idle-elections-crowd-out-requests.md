@@ -10,4 +10,6 @@
 
 **Cost.** On hosts that are always late, a node mends as few as 40 idle shards a second, and 75 that are down to three voters.
 
+**What is left.** With 5,100 replicas a node and one very starved survivor, a few writes still fail in some runs (`silent_loss_on_denser_nodes`).
+
 **Tests.** `TestAWaitingRequestsPreVotePassesThoseOfIdleShards`, `TestReplicasThatAwaitATurnAreNotVisitedInEveryTick` and `TestIdleCampaignsSlowDownInALateCellHoweverManyWait`.
