@@ -90,5 +90,6 @@ One hot key through starved gateways had collapsed in the simulation. On real pr
 ## What is left
 
 - `cell-overload.yaml` still has hundreds of `UNKNOWN`, mostly on the shard of its hottest key. Those writes wait at their leader, behind locks, where no round trip shows it.
-- A pipeline that has waited for its turn, or a bulk load, may be sent just before its client times out. A library that then sends it again applies it twice. Pipelines cut into fours had that risk before.
+- Clients that wait are still refused once their backlog outlasts a hold: see [why](bugs/queued-pipeline-overwrites.md).
+- In `overload.py 1`, goodput was 55 to 94% in five runs, against 0.10's 83 to 98% in three. It refuses later, and the cause is not traced.
 - An ordered pipeline is admitted whole, with up to 4 MiB, whatever room there is for bytes. Large replies are not counted.

@@ -13,7 +13,7 @@
 
 The first guess was a jam of trains. Switching that rule off changed nothing.
 
-**Fix.** Long pipelines wait whole for a turn, and have their hold from then. While much waits in the yard nobody passes, and a train of 64 members is full at 2,048 requests.
+**Fix.** Long pipelines wait whole for a turn. While much waits in the yard nobody passes, and a train of 64 members is full at 2,048 requests.
 A member that is nearly out of time is refused before its train leaves, and so spoils it for no other. Only [newcomers](../one-admission-control.md#who-is-refused) keep an overload going.
 
 | One run each | Commands a second | Failed |
@@ -23,6 +23,6 @@ A member that is nearly out of time is refused before its train leaves, and so s
 | Turns alone | 18,400 | 0 |
 | All three | 31,100 | 0 |
 
-**Cost.** A pipeline can wait for its turn for longer than a hold.
+**Cost.** A pipeline is refused later than in 0.10, after up to three quarters of its hold.
 
-**Tests.** `TestLongPipelinesWaitWholeForTheirTurnAndHaveTheirHoldFromThen`, `TestRefusalsDoNotKeepAnOverloadGoing`, `TestCallersThatWaitForRepliesAreServedAgainAfterAnOverload`, `TestABacklogOfPipelinesSharesItsCallsAndIsServedInTurn` and `overload_reads`.
+**Tests.** `TestLongPipelinesWaitWholeForTheirTurn`, `TestRefusalsDoNotKeepAnOverloadGoing`, `TestCallersThatWaitForRepliesAreServedAgainAfterAnOverload`, `TestABacklogOfPipelinesSharesItsCallsAndIsServedInTurn` and `overload_reads`.

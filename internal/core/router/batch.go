@@ -78,9 +78,9 @@ func (r *Router) pass(first *call, passed *lines) (calls int) {
 		c.queued.leave(c)
 		switch {
 		case c.Batch.is(refused):
-			r.refuse(c, ErrOverloaded)
+			r.refuse(c)
 		case passed != nil && !c.Batch.is(admitted) && r.now.Mono >= r.refusalTime(c): // behind a call that may wait longer
-			r.refuse(c, ErrNoTurn)
+			r.refuse(c)
 		case longest == nil || c.Batch.is(admitted):
 			if passed == nil {
 				c.window.noteDirect(c, r.now.Mono)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spotkv/spotkv/internal/base/cluster"
 	"github.com/spotkv/spotkv/internal/base/wire"
 )
 
@@ -114,8 +115,8 @@ func TestLargeWritesWaitForTheirBytesAndHoldUpNoSmallOne(t *testing.T) {
 	w.gateways, w.path = 256, 20*ms
 	r, smallTook, began := w.routers[0], time.Duration(0), w.now
 	w.run(ms, func(*Router) {
-		for range 50 {
-			r.Submit(Call{To: r.Map().Start(w.inCell(0)()), Write: true, Body: make([]byte, 2*wire.LargeBytes), Done: func(Result) {}})
+		for shard := range cluster.ShardID(crowdNodes) {
+			r.Submit(Call{To: r.Map().Start(2 * shard), Write: true, Body: make([]byte, 2*wire.LargeBytes), Done: func(Result) {}})
 		}
 		w.submit(r, Call{Write: true}, func() { smallTook = w.now - began })
 	})
@@ -125,5 +126,20 @@ func TestLargeWritesWaitForTheirBytesAndHoldUpNoSmallOne(t *testing.T) {
 	}
 	if w.run(time.Second, nil); inFlight > 256<<10 || smallTook == 0 || smallTook > 30*ms || len(r.calls) > 0 {
 		t.Errorf("%d bytes were sent at once, a small write took %v, and %d calls are left", inFlight, smallTook, len(r.calls))
+	}
+}
+
+func TestOneSlowShardLeavesRoomForOthersLargeWrites(t *testing.T) {
+	w := newCrowd(1, crowdMessages)
+	w.hotService = 50 * ms
+	r, took, began := w.routers[0], time.Duration(0), w.now
+	w.run(ms, func(*Router) {
+		for range 12 {
+			r.Submit(Call{Write: true, Body: make([]byte, wire.LargeBytes), Done: func(Result) {}})
+		}
+		r.Submit(Call{To: r.Map().Start(4), Write: true, Body: make([]byte, wire.LargeBytes), Done: func(Result) { took = w.now - began }})
+	})
+	if w.run(time.Second, nil); took == 0 || took > 20*ms {
+		t.Errorf("another shard's write took %v", took)
 	}
 }

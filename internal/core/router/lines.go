@@ -32,12 +32,8 @@ const (
 	overdueCost = 7
 )
 
-var (
-	// ErrOverloaded ends a call that could not wait for a window.
-	ErrOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
-	// ErrNoTurn ends a call that has waited for as long as it may, though its line was refusing no other. It matches ErrOverloaded too.
-	ErrNoTurn = refusal(OnLoad, ErrOverloaded.Reason)
-)
+// ErrOverloaded ends a call that could not wait for a window.
+var ErrOverloaded = refusal(OnLoad, "the cluster is overloaded, so the request was not sent")
 
 // lines are the calls that wait for one window.
 type lines struct {
@@ -183,7 +179,7 @@ func (r *Router) refuseHopeless(ls *lines, rate float64) (overloaded bool) {
 			} else {
 				l.demand.Refuse(r.now.Mono)
 				overloaded = true
-				r.endWait(c, ErrOverloaded)
+				r.endWait(c)
 			}
 		}
 		for c := l.kept.first; c != nil && (c.Batch.is(refused) || r.now.Mono >= r.refusalTime(c)); c = l.kept.first {
@@ -192,7 +188,7 @@ func (r *Router) refuseHopeless(ls *lines, rate float64) (overloaded bool) {
 				l.demand.Refuse(r.now.Mono)
 				overloaded = true
 			}
-			r.endWait(c, ErrNoTurn)
+			r.endWait(c)
 		}
 	}
 	return overloaded
@@ -225,20 +221,20 @@ func (r *Router) mayWait(l *line, c *call, rate float64) bool {
 }
 
 // endWait refuses a call that has left its line, unless its batch has been admitted meanwhile.
-func (r *Router) endWait(c *call, err *Error) {
+func (r *Router) endWait(c *call) {
 	if c.Batch.is(admitted) {
 		r.place(c)
 	} else {
-		r.refuse(c, err)
+		r.refuse(c)
 	}
 }
 
-func (r *Router) refuse(c *call, err *Error) {
+func (r *Router) refuse(c *call) {
 	if !c.Batch.is(admitted) {
 		c.Batch.become(refused)
 	}
 	r.counts.Refused++
-	r.finish(c, Result{Err: err})
+	r.finish(c, Result{Err: ErrOverloaded})
 }
 
 // nextVerdict returns when refuseHopeless next has anything to do.

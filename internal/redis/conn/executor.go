@@ -34,7 +34,6 @@ type batch struct {
 	// oneTag means that its commands share a tag, so that it is one call. Write and patient mean that one of its commands is.
 	oneTag, write, patient bool
 	began                  time.Duration
-	patience               router.Patience
 	// inIntake means that its commands count there as running.
 	inIntake bool
 	// place is its index in pipeline.running.
@@ -232,11 +231,14 @@ func (p *pipeline) startRoaming(ops []*op, roams func(tags []uint64) error) {
 		p.startJob(b, deadline)
 		return
 	}
+	if since := p.entry.since; since != 0 && !b.patient {
+		b.began = since // so that a long wait counts as a stall for the commands behind it
+		deadline = min(deadline, since+p.holdOf(b.write))
+	}
 	if p.turnsAway(b) {
 		return
 	}
-	b.patience = p.patienceOf(first)
-	shared := txn.Request{Deadline: deadline, Patience: b.patience, Newcomer: p.isNewcomer(first), Roams: roams}
+	shared := txn.Request{Deadline: deadline, Patience: p.patienceOf(first), Newcomer: p.isNewcomer(first), Roams: roams}
 	shared.SmallReply = !p.mayBeWhole(first) || (!first.large && !p.shared.finishes(lightBytes))
 	if !b.oneTag {
 		b.requests = nil // since the stream keeps these
@@ -273,7 +275,7 @@ func (p *pipeline) patienceOf(first *op) router.Patience {
 	switch {
 	case p.waits(first):
 		return router.Overdue
-	case first.lone && p.ops.Len() == 1 && !first.waitedAgain:
+	case first.lone && p.ops.Len() == 1:
 		return router.Impatient
 	}
 	return router.Patient
@@ -315,7 +317,6 @@ func (p *pipeline) recycle(b *batch) {
 	}
 	b.ops = b.ops[:0]
 	b.write, b.patient = false, false
-	b.patience = router.Patient
 	if cap(b.ops) <= leanOps || len(p.spareBatches) == 0 {
 		keep(&p.spareBatches, b)
 	}

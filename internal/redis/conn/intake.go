@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,8 +17,10 @@ import (
 // lines do not see it. So such pipelines have a line of their own, ahead of all that.
 //
 // They run for only busyCalls commands at once. The others wait for their turn, first come first served, and whole: cut into short pieces,
-// they would take a call for each command. A pipeline's hold begins with its turn, and its connection reads little more meanwhile.
-// So clients that wait for their replies are slowed, however many they are. New pipelines are refused only while the line's admission.Queue is overloaded.
+// they would take a call for each command. So clients that wait for their replies are slowed. New pipelines are refused
+// at once only while the line's admission.Queue is overloaded.
+//
+// The wait is part of a pipeline's hold. Its connection may be lost meanwhile, and its client may go on through another gateway.
 
 const (
 	// In an overload a gateway takes only what it serves in overloadBacklog, and fewCommands at least.
@@ -129,6 +130,8 @@ type entry struct {
 	turn *turn
 	// verdict is on its next long batch.
 	verdict verdict
+	// since is when that batch lined up, or zero.
+	since time.Duration
 }
 
 type verdict uint8
@@ -142,7 +145,10 @@ const (
 )
 
 // isLong reports whether some commands on several tags are enough to go through the intake.
-func isLong(ops []*op) bool { return len(ops) > busyWindow }
+// Patient ones never do: they cannot be refused, and would keep their room through an outage.
+func isLong(ops []*op) bool {
+	return len(ops) > busyWindow && !slices.ContainsFunc(ops, func(o *op) bool { return o.patient })
+}
 
 // awaitsTurn reports whether some commands on several tags, which could otherwise start, must wait.
 func (p *pipeline) awaitsTurn(ops []*op) bool {
@@ -152,24 +158,38 @@ func (p *pipeline) awaitsTurn(ops []*op) bool {
 	}
 	if e.verdict == unjudged {
 		e.verdict = taken
-		// A pipeline that is partly done goes on, and a patient command is never refused.
-		isNew := ops[0].lone && !ops[0].waitedAgain && !slices.ContainsFunc(ops, func(o *op) bool { return o.patient })
-		if isNew && in.refuses(p.now, len(ops), p.isNewcomer(ops[0])) {
+		// A pipeline that is partly done goes on.
+		if ops[0].lone && in.refuses(p.now, len(ops), p.isNewcomer(ops[0])) {
 			e.verdict = turnedAway
 		}
 	}
 	if e.verdict == taken && e.turn == nil {
 		e.turn = in.join(len(ops), p.host.Wake)
 	}
+	if e.turn != nil && e.since == 0 {
+		e.since = p.now
+	}
 	return e.verdict == taken && e.turn != nil
 }
 
-// useTurn starts the commands whose turn has come, if it has. Should they wait for something else by now, they go later without another.
+// turnDue returns when the commands in line have waited too long, with only a quarter of their hold left.
+func (p *pipeline) turnDue() time.Duration {
+	if p.entry.turn == nil {
+		return Never
+	}
+	return p.entry.since + p.holdOf(false)*3/4
+}
+
+// useTurn refuses the commands in line, or starts them if their turn has come. Should they wait for something else by now, they go later without another.
 func (p *pipeline) useTurn() {
-	if t := p.entry.turn; t == nil || !t.given.Load() {
+	switch t := p.entry.turn; {
+	case p.now >= p.turnDue():
+		p.entry.verdict = turnedAway
+	case t != nil && t.given.Load():
+		p.entry.verdict = hasTurn
+	default:
 		return
 	}
-	p.entry.verdict = hasTurn
 	p.send()
 	p.leaveLine()
 }
@@ -184,8 +204,8 @@ func (p *pipeline) leaveLine() {
 // leaveIntake is for whenever commands have been answered. A verdict holds only for the commands that it was on.
 func (p *pipeline) leaveIntake() {
 	if p.ops.Len() == 0 {
-		p.entry.verdict = unjudged
 		p.leaveLine()
+		p.entry = entry{}
 	}
 }
 
@@ -194,8 +214,8 @@ func (p *pipeline) turnsAway(b *batch) bool {
 	if b.oneTag || !isLong(b.ops) {
 		return false
 	}
-	refused := p.entry.verdict == turnedAway && !b.patient
-	p.entry.verdict = unjudged
+	refused := p.entry.verdict == turnedAway
+	p.entry.verdict, p.entry.since = unjudged, 0
 	if !refused {
 		b.inIntake = true
 		p.shared.intake.start(len(b.ops))
@@ -226,14 +246,5 @@ func (p *pipeline) endIntake(b *batch, results []txn.Result) {
 
 // isNewcomer reports whether a batch that begins with some command was sent unprompted, and not because its client had just been answered.
 func (p *pipeline) isNewcomer(first *op) bool {
-	return first.lone && !first.waitedAgain && (p.answeredAt == 0 || first.came-p.answeredAt > promptReturn)
-}
-
-// waitsAgain reports whether a command that has had no turn in the router's lines stays in the queue, and gets another hold. Nothing of it was sent.
-// That is for a bulk load, whose client has sent more than a stall is meant for (deadline.go). No more of that load is read than fits the queue.
-func (p *pipeline) waitsAgain(b *batch, err error) bool {
-	isBulk := p.held > lightBytes && p.company > 1
-	// The first command of a load may have been taken for a lone one, which is refused sooner.
-	hadNoTurn := errors.Is(err, router.ErrNoTurn) || (b.patience == router.Impatient && errors.Is(err, router.ErrOverloaded))
-	return isBulk && hadNoTurn && !p.hungUp && p.shared.failsAt.Load() == 0
+	return first.lone && (p.answeredAt == 0 || first.came-p.answeredAt > promptReturn)
 }

@@ -2,13 +2,11 @@ package conn
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/spotkv/spotkv/internal/core/router"
 	"github.com/spotkv/spotkv/internal/core/router/admission"
 )
 
@@ -109,7 +107,7 @@ func increments(prefix string, n int) (commands []string) {
 	return commands
 }
 
-func TestLongPipelinesWaitWholeForTheirTurnAndHaveTheirHoldFromThen(t *testing.T) {
+func TestLongPipelinesWaitWholeForTheirTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, Options{})
 		in := &w.shared.intake
@@ -122,7 +120,7 @@ func TestLongPipelinesWaitWholeForTheirTurnAndHaveTheirHoldFromThen(t *testing.T
 			t.Errorf("a short pipeline got %s", got)
 		}
 		leaves.close()
-		w.run(3 * writeHold)
+		w.run(writeHold / 2)
 		if len(waits.replies) > 0 || in.waiting == 0 {
 			t.Fatalf("before its turn a pipeline got %v", waits.replies)
 		}
@@ -139,30 +137,28 @@ func TestLongPipelinesWaitWholeForTheirTurnAndHaveTheirHoldFromThen(t *testing.T
 	})
 }
 
-func TestABulkLoadThatHasHadNoTurnLinesUpAgain(t *testing.T) {
-	for _, name := range []string{"ordered", "unordered"} {
-		for valueBytes, wantServed := range map[int]bool{10: false, 32 << 10: true} {
-			synctest.Test(t, func(t *testing.T) {
-				w := newWorld(t, 1, Options{})
-				w.prompt = true
-				s := w.dial()
-				s.ask("client setname " + name)
-				opens := time.Now().Add(4 * writeHold)
-				w.Intercept = func(_ router.Call, apply func() router.Result) router.Result {
-					if time.Now().After(opens) {
-						return apply()
-					}
-					time.Sleep(writeHold / 2)
-					return router.Result{Err: router.ErrNoTurn}
-				}
-				value := strings.Repeat("v", valueBytes)
-				s.ask(slices.Repeat([]string{"append a " + value, "append b " + value}, 4)...)
-				got := fmt.Sprint(s.replies)
-				if served := !strings.Contains(got, notApplied); served != wantServed || (served && s.replies[7].Int != int64(4*valueBytes)) {
-					t.Errorf("%s, with values of %d bytes: %s", name, valueBytes, got)
-				}
-				w.finish()
-			})
-		}
+// Its connection may have been lost, and its client may have written the same keys through another gateway.
+func TestAPipelinesWaitForItsTurnIsPartOfItsHold(t *testing.T) {
+	for _, turnAfter := range []time.Duration{writeHold / 2, 3 * writeHold} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1, Options{})
+			w.shared.intake.start(busyCalls)
+			for shard := range w.awayUntil {
+				w.awayUntil[shard] = w.Mono() + writeHold + 4*firstGrace
+			}
+			s := w.dial()
+			s.send(increments("k", pipelineDepth)...)
+			w.after(turnAfter, func() { w.shared.intake.end(busyCalls, busyCalls) })
+			w.run(2 * writeHold)
+			// The commands behind the first each have a moment more, as in any stall.
+			if len(s.replies) != pipelineDepth || !strings.Contains(s.replies[0].String(), notApplied) {
+				t.Errorf("with a turn after %v, it got %v", turnAfter, s.replies)
+			}
+			w.run(2 * writeHold)
+			if got := w.dial().ask("get k0"); got != "nil" {
+				t.Errorf("with a turn after %v, it has made %s", turnAfter, got)
+			}
+			w.finish()
+		})
 	}
 }

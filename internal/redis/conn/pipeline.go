@@ -47,8 +47,6 @@ type op struct {
 	write   bool
 	// lone means that no command was unanswered when it came.
 	lone bool
-	// waitedAgain means that it has had no turn within a hold, and has lined up again.
-	waitedAgain bool
 	// came is when it was read from the socket, and queued when its session took it. For its deadline, see deadline.go.
 	came, queued, deadline time.Duration
 	tagLink
@@ -218,7 +216,7 @@ func (p *pipeline) tick() {
 
 // wake returns when tick or hasOutput will next have something new.
 func (p *pipeline) wake() time.Duration {
-	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake(), p.halfCloseEnds())
+	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake(), p.halfCloseEnds(), p.turnDue())
 	if p.probe.stage != idle {
 		at = min(at, p.probe.due)
 	}

@@ -30,17 +30,13 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 	}
 
 	lastApplied := lastApplied(b.ops, results)
-	var behindFailure, withheld, slowed bool
+	var behindFailure, withheld bool
 	var failed *op // the last command that has got a failure
 	var failure error
 	for i, result := range results {
 		o := b.ops[i]
 		if o.isHeldBack(result.Err) {
 			break // and none behind it has had any effect
-		}
-		if i > lastApplied && p.waitsAgain(b, result.Err) {
-			slowed, first.waitedAgain = true, true
-			break
 		}
 		if p.lacksRoom(o, result.Reply) {
 			if !b.write && o != p.ops.Front() {
@@ -68,7 +64,7 @@ func (p *pipeline) finish(b *batch, results []txn.Result) {
 		behindFailure = behindFailure || result.Err != nil
 	}
 
-	if !withheld && !slowed {
+	if !withheld {
 		if p.waits(first) {
 			p.endVigil()
 		}
