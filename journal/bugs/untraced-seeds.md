@@ -144,3 +144,12 @@ Three failed. None lost a write or gave a wrong answer. All are open, and the ju
 | 354049292903 | A machine was singled out though all were slow | All six were cut to 5% of a processor. A second later the story's leader had a round trip of 32 ms against its neighbours' 12, and said that it was slow. Not traced further |
 
 Earlier commits of the same day passed 3,600 seeds with no failure, of which 450 had `-upgrade` and 150 `-deep`.
+
+## Two directed tests at `66993b34`
+
+Both failed there, and pass at `1db482a1`. Nothing was done for them, and neither was changed.
+
+| Test | What failed | What is known |
+|---|---|---|
+| `TestABusyCellReturnsToCalm/loss/1` | The cell was calm after 2 s, not 1 | One seed of the first six fails so at `5337bf9f`, and one at `1db482a1`. The storm is at its limit, so any change of timing can fail it |
+| `TestALargeValueCrossesEachLinkOnce/with_standbys` | A large value made a machine look dead | It has the message of [the open bug](large-values-on-thin-links.md). The frames were not followed |

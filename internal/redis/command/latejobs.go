@@ -29,6 +29,8 @@ const (
 	LateJobLife = time.Minute
 	// mostTracedJobs bounds the traces of one command on one key.
 	mostTracedJobs = 4096
+	// mostTracedBytes bounds the jobs that a removal by rank reads for its traces.
+	mostTracedBytes = 1 << 20
 	// everyJob is the digest in a trace that stands for all jobs.
 	everyJob = 0
 )
@@ -103,15 +105,32 @@ func digestOfJob(job []byte, push string) uint64 {
 // RemovesRanks implements keyspace.Observer. The traces are left once the command has run.
 func (e events) RemovesRanks(c *keyspace.Collection, lo, hi int) {
 	x := e.x
-	switch {
-	case !x.keepsTraces() || c.Class != keyspace.KeyRows || queueKind(c.Name) != keyspace.SortedSetKind:
-	case hi-lo > mostTracedJobs:
-		x.owedTraces = append(x.owedTraces, traceHead(c.Name, everyJob))
-	default:
-		for _, item := range c.Slice(lo, hi, false) {
-			x.owedTraces = append(x.owedTraces, traceHead(c.Name, digestOfJob(scored(item).Name, "")))
+	if !x.keepsTraces() || c.Class != keyspace.KeyRows || queueKind(c.Name) != keyspace.SortedSetKind {
+		return
+	}
+	for _, digest := range digestsOfRanks(c, lo, hi) {
+		x.owedTraces = append(x.owedTraces, traceHead(c.Name, digest))
+	}
+}
+
+// digestsOfRanks returns those of a sorted set's jobs, or just everyJob if they are too many or too large to read.
+// The removal itself need not read them, and must not pass a limit for their sake.
+func digestsOfRanks(c *keyspace.Collection, lo, hi int) (digests []uint64) {
+	const step = 16
+	if hi-lo > mostTracedJobs {
+		return []uint64{everyJob}
+	}
+	for read := 0; lo < hi; lo += step {
+		if read > mostTracedBytes {
+			return []uint64{everyJob}
+		}
+		for _, item := range c.Slice(lo, min(lo+step, hi), false) {
+			job := scored(item).Name
+			read += len(job)
+			digests = append(digests, digestOfJob(job, ""))
 		}
 	}
+	return digests
 }
 
 // leavesTraces reports whether a late write could undo or repeat a command. Those that carry others leave that to them.
