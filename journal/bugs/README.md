@@ -9,7 +9,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [Writes behind a failed one were applied (open)](behind-failed-write.md)
 - [Both regions took writes, in three corners](both-regions-open-in-corners.md)
 - [A bulk load on thin links collapsed (open in part)](bulk-load-collapses.md)
-- [Bulk loads of small commands on shared keys wait, and are refused in part (open)](bulk-loads-wait-for-the-reserve.md)
+- [Bulk loads of small commands on shared keys wait (open in part)](bulk-loads-wait-for-the-reserve.md)
 - [On busy processors p99 is over 50 ms, and the full fleet is not steady (open)](busy-processors.md)
 - [Celery's `get()` waited for ever if the channel's leader changed (open in part)](celerys-read-passes-its-subscription.md)
 - [`cell-storm` fails now and then (open)](cell-storm-fails-now-and-then.md)
@@ -22,7 +22,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A failed `WATCH` aborts the next caller's transaction (open)](failed-watch-in-a-pool.md)
 - [An overloaded cell takes a live machine for dead now and then (open)](false-verdicts-in-a-burst.md)
 - [The source's fence and its lifting crossed (open)](fence-and-lifting-cross.md)
-- [A filled node that has been replaced can keep its files (open)](filled-node-keeps-its-files.md)
+- [A filled node that has been replaced can keep its files (open in part)](filled-node-keeps-its-files.md)
 - [A flag of the source's service lifted the fence at a restart](flag-lifts-the-fence.md)
 - [Disks that drop synced data, or a clone with its memory, lose writes unnoticed (open)](forgotten-by-every-disk.md)
 - [A fleet with full disks could not be backed up beside transactions (open in part)](full-fleet-has-no-backup.md)
@@ -396,6 +396,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [`prune` kept only a backup that lacked a file](prune-keeps-a-damaged-backup.md)
 - [Pruning deleted others' folders, and files of a backup that then exited with 0](pruning-deletes-too-much.md)
 - [A queued `EVALSHA` was checked again as an `EVAL`](queued-evalsha-is-checked-as-eval.md)
+- [A pipeline that had waited for its turn overwrote a later write](queued-pipeline-overwrites.md)
 - [A range of few, long members could not be removed](range-of-long-members.md)
 - [After a move out, READONLY said that the cluster follows another server](readonly-blames-a-follow.md)
 - [A patient write that had applied was answered with READONLY](readonly-for-an-applied-write.md)
@@ -565,6 +566,7 @@ One file for each bug: how it showed, its cause, its fix, its cost and its test.
 - [A trace's `PREEMPTED` counted as stopped](trace-words.md)
 - [A transfer of leadership stalled its shard in three ways](transfer-stalls.md)
 - [Triage went by a shard's first deadline](triage-by-first-deadline.md)
+- [Removing a range of large jobs from Sidekiq's sets was refused](trimming-sidekiqs-set-is-refused.md)
 - [A twin gave way on stale knowledge](twin-stale-knowledge.md)
 - [Beside a twin, a parked shard's copies applied different entries](twin-votes-in-a-parked-shard.md)
 - [Two `CONFIG SET`s at once left shards with different settings](two-config-sets.md)
