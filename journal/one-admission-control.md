@@ -91,5 +91,6 @@ One hot key through starved gateways had collapsed in the simulation. On real pr
 
 - `cell-overload.yaml` still has hundreds of `UNKNOWN`, mostly on the shard of its hottest key. Those writes wait at their leader, behind locks, where no round trip shows it.
 - Clients that wait are still refused once their backlog outlasts a hold: see [why](bugs/queued-pipeline-overwrites.md).
+- On separate machines, one cold jump to 75,000 a second had 746 errors in its first 5 s, against 19 with 0.10, and refusals took 1.9 s. An overload of short pipelines is probably recognised later, since a pool shows few newcomers.
 - In `overload.py 1`, goodput was 55 to 94% in five runs, against 0.10's 83 to 98% in three. It refuses later, and the cause is not traced.
 - An ordered pipeline is admitted whole, with up to 4 MiB, whatever room there is for bytes. Large replies are not counted.

@@ -11,3 +11,6 @@
 **Cost.** Clients that wait are refused once their backlog outlasts a hold. To slow them further, a gateway would have to sound each waiting connection, as it does for patient commands.
 
 **Tests.** `TestAPipelinesWaitForItsTurnIsPartOfItsHold` and `queued_pipeline_overwrites_a_later_write`.
+
+**A second face.** The same tester had pipelines that waited for a down shard fill the intake, so that half of those for sound shards were refused. A pipeline now passes if the line has stood still for 0.4 s, and none is refused at once unless others are served whole or calls wait for a window
+(`TestPipelinesThatWaitForADownShardHoldUpNoOthers`, `pipelines_on_a_down_shard_stop_all_pipelines`).

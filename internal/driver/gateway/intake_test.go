@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,8 @@ func (j jammed) Submit(calls ...router.Call) {
 func TestAGrowingCrowdOfPipelinesIsTurnedAwayAndThenServedAgain(t *testing.T) {
 	cluster := jammed{commandtest.NewCluster(16), make(chan struct{})}
 	const pairs = 32
-	addr, _ := start(t, cluster, Options{Hold: patient})
+	var waits atomic.Uint64
+	addr, _ := start(t, cluster, Options{Hold: patient, Waits: func() uint64 { return waits.Add(1) }})
 	var waiting []*peer
 	var refused *peer
 	for refused == nil {

@@ -203,7 +203,7 @@ func Serve(ctx context.Context, listener net.Listener, backend Backend, o Option
 	s.shared = conn.New(s, conn.Options{
 		Backend: backend, Session: rand.Uint64(), Users: o.Users.Directory, AllowFlush: o.AllowFlush, Unordered: o.Unordered,
 		Hold: o.Hold, WriteHold: o.WriteHold, SlowlogOver: o.SlowlogOver, Successor: o.Successor, Memory: o.Memory,
-		AskOthers: s.others.ask, PatientKeys: o.PatientKeys, GuardedKeys: o.GuardedKeys,
+		Waits: o.Waits, AskOthers: s.others.ask, PatientKeys: o.PatientKeys, GuardedKeys: o.GuardedKeys,
 		MaxClients: o.MaxClients, PID: os.Getpid(), Port: port, ClusterAddress: o.ClusterAddress,
 	})
 	s.handshakes = credentials.NewHandshakeLog(o.Log, "clients")

@@ -28,12 +28,19 @@ const (
 	fewCommands     = busyCalls / 4
 	// A client that sends again within promptReturn of its last reply is taken to wait for its replies.
 	promptReturn = 300 * time.Millisecond
+	// If under leastProgress commands end in a stallTime, those that run wait for a shard that is down. Nobody then waits for them.
+	leastProgress = busyCalls / 16
 )
 
 // intake is that line. It is safe for concurrent use.
 type intake struct {
 	mu     sync.Mutex
 	demand admission.Queue
+	// waits is the router's count of calls that have waited for a window, which last rose at waitedAt.
+	waits    uint64
+	waitedAt time.Duration
+	// ended counts all the commands that have run.
+	ended atomic.Int64
 	// running counts the commands of the batches that are under way, and of the turns that were given and are yet to be used.
 	running int
 	// waiting counts those of the turns in line.
@@ -51,8 +58,8 @@ type turn struct {
 	left bool
 }
 
-// refuses takes in a new pipeline of so many commands, and reports whether it is refused.
-func (in *intake) refuses(now time.Duration, commands int, newcomer bool) bool {
+// refuses takes in a new pipeline of so many commands, and reports whether it is refused. Waits is from Options.Waits.
+func (in *intake) refuses(now time.Duration, commands int, newcomer bool, waits uint64) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	q, backlog := &in.demand, in.running+in.waiting
@@ -62,10 +69,16 @@ func (in *intake) refuses(now time.Duration, commands int, newcomer bool) bool {
 	}
 	begins := in.waiting > 0 && q.Grows() && float64(backlog) > q.Rate()*admission.BurstWait.Seconds()
 	goesOn := backlog > fewCommands && q.Sheds(now) && float64(backlog) > q.Rate()*overloadBacklog.Seconds()
-	if begins || goesOn {
+	if waits != in.waits {
+		in.waits, in.waitedAt = waits, now
+	}
+	// In an outage pipelines pile up too. But then few are served whole, and no call waits for a window.
+	isBusy := q.Rate()*stallTime.Seconds() >= leastProgress || (in.waits != 0 && now-in.waitedAt < stallTime)
+	refused := isBusy && (begins || goesOn)
+	if refused {
 		q.Refuse(now)
 	}
-	return begins || goesOn
+	return refused
 }
 
 // join returns nil if a batch of so many commands may start now, and otherwise its place. Wake is called once that turn is given.
@@ -124,6 +137,13 @@ func (in *intake) leave(t *turn) {
 	}
 }
 
+func (s *Shared) waits() uint64 {
+	if s.Waits == nil {
+		return 0
+	}
+	return s.Waits()
+}
+
 // entry is a connection's state in the intake.
 type entry struct {
 	// turn is its place in the line, or nil.
@@ -132,6 +152,9 @@ type entry struct {
 	verdict verdict
 	// since is when that batch lined up, or zero.
 	since time.Duration
+	// The line's progress is next checked at checkAt, against its count of ended commands at the last check.
+	checkAt     time.Duration
+	endedBefore int64
 }
 
 type verdict uint8
@@ -159,7 +182,7 @@ func (p *pipeline) awaitsTurn(ops []*op) bool {
 	if e.verdict == unjudged {
 		e.verdict = taken
 		// A pipeline that is partly done goes on.
-		if ops[0].lone && in.refuses(p.now, len(ops), p.isNewcomer(ops[0])) {
+		if ops[0].lone && in.refuses(p.now, len(ops), p.isNewcomer(ops[0]), p.shared.waits()) {
 			e.verdict = turnedAway
 		}
 	}
@@ -168,6 +191,7 @@ func (p *pipeline) awaitsTurn(ops []*op) bool {
 	}
 	if e.turn != nil && e.since == 0 {
 		e.since = p.now
+		e.checkAt, e.endedBefore = p.now+stallTime, in.ended.Load()
 	}
 	return e.verdict == taken && e.turn != nil
 }
@@ -180,12 +204,32 @@ func (p *pipeline) turnDue() time.Duration {
 	return p.entry.since + p.holdOf(false)*3/4
 }
 
+// turnWake returns when useTurn next has anything to check.
+func (p *pipeline) turnWake() time.Duration {
+	if p.entry.turn == nil {
+		return Never
+	}
+	return min(p.turnDue(), p.entry.checkAt)
+}
+
+// lineStandsStill makes the check of the line's progress, if that is due.
+func (p *pipeline) lineStandsStill() bool {
+	e := &p.entry
+	if p.now < e.checkAt {
+		return false
+	}
+	ended := p.shared.intake.ended.Load()
+	progress := ended - e.endedBefore
+	e.checkAt, e.endedBefore = p.now+stallTime, ended
+	return progress < leastProgress
+}
+
 // useTurn refuses the commands in line, or starts them if their turn has come. Should they wait for something else by now, they go later without another.
 func (p *pipeline) useTurn() {
 	switch t := p.entry.turn; {
 	case p.now >= p.turnDue():
 		p.entry.verdict = turnedAway
-	case t != nil && t.given.Load():
+	case t != nil && (t.given.Load() || p.lineStandsStill()):
 		p.entry.verdict = hasTurn
 	default:
 		return
@@ -234,13 +278,12 @@ func (p *pipeline) endIntake(b *batch, results []txn.Result) {
 	if !b.inIntake {
 		return
 	}
-	served := 0
-	for _, result := range results {
-		if result.Reply != nil {
-			served++
-		}
+	served := len(results)
+	if slices.ContainsFunc(results, func(r txn.Result) bool { return r.Err != nil }) {
+		served = 0
 	}
 	b.inIntake = false
+	p.shared.intake.ended.Add(int64(len(b.ops)))
 	p.shared.intake.end(len(b.ops), served)
 }
 

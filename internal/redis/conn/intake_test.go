@@ -28,7 +28,7 @@ func (m *intakeModel) run(d time.Duration, newcomers bool, offered func() int) (
 	m.served, m.refusals = 0, 0
 	for end := m.now + d; m.now < end; m.now += time.Millisecond {
 		for range offered() {
-			if m.refuses(m.now, pipelineDepth, newcomers) {
+			if m.refuses(m.now, pipelineDepth, newcomers, 0) {
 				m.refusals++
 			} else if m.join(pipelineDepth, func() {}) == nil {
 				m.start(pipelineDepth)
@@ -100,8 +100,8 @@ func TestRefusalsDoNotKeepAnOverloadGoing(t *testing.T) {
 	}
 }
 
-func increments(prefix string, n int) (commands []string) {
-	for i := range n {
+func increments(prefix string) (commands []string) {
+	for i := range pipelineDepth {
 		commands = append(commands, fmt.Sprint("incr ", prefix, i))
 	}
 	return commands
@@ -114,13 +114,13 @@ func TestLongPipelinesWaitWholeForTheirTurn(t *testing.T) {
 		in.start(busyCalls)
 		w.shared.calls.Add(busyCalls)
 		waits, leaves, short := w.dial(), w.dial(), w.dial()
-		leaves.send(increments("left", pipelineDepth)...)
-		waits.send(increments("waits", pipelineDepth)...)
+		leaves.send(increments("left")...)
+		waits.send(increments("waits")...)
 		if got := short.ask("incr a", "incr b", "get left0"); got != "nil" {
 			t.Errorf("a short pipeline got %s", got)
 		}
 		leaves.close()
-		w.run(writeHold / 2)
+		w.run(stallTime / 2)
 		if len(waits.replies) > 0 || in.waiting == 0 {
 			t.Fatalf("before its turn a pipeline got %v", waits.replies)
 		}
@@ -143,11 +143,14 @@ func TestAPipelinesWaitForItsTurnIsPartOfItsHold(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, 1, Options{})
 			w.shared.intake.start(busyCalls)
+			for step := range 10 { // others are served meanwhile
+				w.after(time.Duration(step)*stallTime/2, func() { w.shared.intake.ended.Add(leastProgress) })
+			}
 			for shard := range w.awayUntil {
 				w.awayUntil[shard] = w.Mono() + writeHold + 4*firstGrace
 			}
 			s := w.dial()
-			s.send(increments("k", pipelineDepth)...)
+			s.send(increments("k")...)
 			w.after(turnAfter, func() { w.shared.intake.end(busyCalls, busyCalls) })
 			w.run(2 * writeHold)
 			// The commands behind the first each have a moment more, as in any stall.
@@ -161,4 +164,17 @@ func TestAPipelinesWaitForItsTurnIsPartOfItsHold(t *testing.T) {
 			w.finish()
 		})
 	}
+}
+
+func TestPipelinesThatWaitForADownShardHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, Options{})
+		w.shared.intake.start(busyCalls)
+		began := w.Mono()
+		if got := w.dial().ask(increments("k")...); got != "1" || w.Mono()-began > time.Second {
+			t.Errorf("it got %s after %v", got, w.Mono()-began)
+		}
+		w.shared.intake.end(busyCalls, 0)
+		w.finish()
+	})
 }

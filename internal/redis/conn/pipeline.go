@@ -216,7 +216,7 @@ func (p *pipeline) tick() {
 
 // wake returns when tick or hasOutput will next have something new.
 func (p *pipeline) wake() time.Duration {
-	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake(), p.halfCloseEnds(), p.turnDue())
+	at := min(orNever(p.failsAt), orNever(p.giveUpAt), orNever(p.sight.calmAt), orNever(p.fenceWait.until), p.vigilWake(), p.watchWake(), p.halfCloseEnds(), p.turnWake())
 	if p.probe.stage != idle {
 		at = min(at, p.probe.due)
 	}
