@@ -30,3 +30,13 @@ In the one failure on 8 cores, the virtual machine's processors waited 14.5 s fo
 
 **Fix.** In part: [a lost pool is found sooner](../starved-machines.md#a-loss-on-busy-hosts), and teams elect together. On five cores two runs still had 14 and 209 errors. The test is unchanged. A shorter timeout trades these errors for false verdicts, which is [how cells used to collapse](busy-cell-collapses.md).
 It needs a cheaper operation, and requests that go round a late voter without waiting for a verdict. CI gives the test the machine to itself, so only a busy host can fail it.
+
+**After the fixes of [background work](../background-work.md) and admission** it is still open. These runs shared half of their eight cores with a full run of CI, which ended during the last ones. The last five of each build were in turn.
+
+| Build | Runs that passed | Client errors in the others |
+|---|--:|--:|
+| Release 0.10 | 3 of 5 | 107, 5 |
+| `1db482a1` | 7 of 12, and the last four | 17, 18, 794, 318, 634 |
+
+The errors of 0.10's worse run came when the traffic began. In three of the newer build's they came at the loss or within ten seconds of it, mostly as `has no leader`, and one shard failed for 5.4 s on end.
+**So the newer build may be worse at a loss on crowded processors.** The runs are too few, and the crowd too uneven, to say. One suspect is the allowance: on late hosts it saves up 16 shards, where one turn used to elect a whole team's.
