@@ -85,6 +85,9 @@ were refused after 0.7 s. So pipelines whose callers all wait keep the old quart
 At the end, `fleet_in_small`, `idle_cell_called_overloaded` and `traffic_jump_fails_requests` each held in three runs of three, with no failed request. `fleet_in_small` refused 27, 1 and 1 of 56,723.
 `overload_reads` served 22,800 a second in turn with 0.9's 18,500. A prototype served 28,800 just after them, and that gap is not traced.
 
+With the wait counted against the hold, `overload_reads` held in six runs of six, at 23,000 to 33,200 a second, the best two on a quieter machine. One of them had `CLIENTS=1500`.
+`bulk_load_collapses` held in two of two, with 2 and 1 `UNKNOWN`, no timeout, and about 14,500 refusals.
+
 One hot key through starved gateways had collapsed in the simulation. On real processes it did not, even at 0.10: `hot_key_through_starved_gateways` kept 93% of its peak there, with 1,201 errors, and 98% now, with 192.
 
 ## What is left
