@@ -36,3 +36,13 @@ That is one run of each, and it is not traced. Three changes could have a part: 
 
 - That a cell would show the full fleet's refusals. It takes harsher hosts than these were.
 - That fewer refusals would cost nothing in a short overload. On one machine they did not.
+
+## The main job on one machine
+
+`bench/mainjob`'s `quiet-notice`, in turn with 0.10, at `2820a162`. The host stole less with each run, which favours the build that ran second, so these show only that no large cost has come in.
+
+| | 0.10 | New |
+|---|---|---|
+| Writes' p99, ms | 96, 16.9, 16.4 | 17.2, 12.5, 8.6 |
+| CPU, µs an operation | 1,627, 1,214, 1,107 | 1,104, 1,081, 1,048 |
+| Seconds that the machine waited for its host | 445, 87, 42 | 106, 40, 2 |

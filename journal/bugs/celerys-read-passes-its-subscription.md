@@ -39,3 +39,5 @@ Dates cannot close every such gap: each delay must make a message look older, so
 
 **What that broke.** A model tester found that while a channel's shard was down, nobody could read its result from a shard that served. The read now waits for 0.4 s at most, which also replaces the rule for parked shards. In a longer stall Celery relies on the leaders' dates.
 `TestASubscriptionThatStallsDoesNotKeepItsKeyFromBeingRead` and `subscription_blocks_a_healthy_shards_read` show it. The first test's subscription now takes 150 ms, where it took a second.
+
+The bound of 0.4 s first came with a shorter delay in the test, 150 ms for a second. An independent reader objected. The old delay is back, and passes, since the result is there when the read goes on. One that is published after that read and before the subscription has no test.

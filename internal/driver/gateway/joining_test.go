@@ -141,7 +141,7 @@ func TestCeleryFindsItsResultOrHearsItThoughTheLeaderChanges(t *testing.T) {
 	shards := commandtest.NewCluster(1)
 	slow := forgetfulLeader{distant{shards, func(call router.Call) time.Duration {
 		if mentions(call, "_listen") {
-			return 150 * time.Millisecond
+			return time.Second
 		}
 		return 0
 	}}}
