@@ -46,3 +46,8 @@ That is one run of each, and it is not traced. Three changes could have a part: 
 | Writes' p99, ms | 96, 16.9, 16.4 | 17.2, 12.5, 8.6 |
 | CPU, µs an operation | 1,627, 1,214, 1,107 | 1,104, 1,081, 1,048 |
 | Seconds that the machine waited for its host | 445, 87, 42 | 106, 40, 2 |
+
+## The older fault checks
+
+Of the checks on transactions, pipelines, late writes, upgrades, waves, pub/sub and clocks, 177 had run at `2820a162` when they were stopped. 169 held.
+Four lacked their Node libraries, and with them three held. The other five are on the lists of open bugs and terms. The other subjects were not run.

@@ -40,3 +40,5 @@ It needs a cheaper operation, and requests that go round a late voter without wa
 
 The errors of 0.10's worse run came when the traffic began. In three of the newer build's they came at the loss or within ten seconds of it, mostly as `has no leader`, and one shard failed for 5.4 s on end.
 **So the newer build may be worse at a loss on crowded processors.** The runs are too few, and the crowd too uneven, to say. One suspect is the allowance: on late hosts it saves up 16 shards, where one turn used to elect a whole team's.
+
+On a quieter machine `758e45a6` passed 14 of 15, three at a time on eight cores each, with 1 to 7% stolen. The one failure had 11 `UNKNOWN`, from four seconds after the loss, and the first was `has no leader`. It is not traced.
